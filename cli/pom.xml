@@ -47,12 +47,6 @@
 
   <build>
     <finalName>streamlift-cli</finalName>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-        <filtering>true</filtering>
-      </resource>
-    </resources>
     <plugins>
       <!-- Lists the jars that bin/streamlift runs. -->
       <plugin>

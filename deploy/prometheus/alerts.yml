@@ -42,6 +42,22 @@ groups:
           summary: "Registry member {{ $labels.member }} is down"
           action: Start it. If its disk is gone, start one of the same name on an empty directory.
 
+      - alert: StreamliftRegistryOverloaded
+        expr: sum(rate(streamlift_registry_requests_refused_total[5m])) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The registry is refusing changes
+          action: Pause a wave, or give its members more cores or faster disks.
+
+      # It says nothing until there has been a first backup.
+      - alert: StreamliftBackupOverdue
+        expr: time() - max by (kind) (streamlift_cluster_last_backup_timestamp_seconds{prefix=""}) > 2 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The last good backup of the {{ $labels.kind }} began {{ $value | humanizeDuration }} ago"
+          action: "Read the output of the job that runs 'streamlift backup create' or 'streamlift registry export'."
+
       - alert: StreamliftNodeDown
         expr: max by (node, zone) (streamlift_cluster_node_up) == 0
         for: 5m

@@ -1,4 +1,4 @@
-# An example. On a secured cluster, add to both jobs:
+# An example. On a secured cluster, add to each job:
 #   scheme: https
 #   tls_config: { ca_file: ca.pem }
 #   authorization: { credentials_file: streamlift.token }
@@ -19,3 +19,8 @@ scrape_configs:
     metrics_path: /metrics/cluster
     static_configs:
       - targets: ["10.0.1.1:7401", "10.0.1.2:7401"]
+
+  # Every member of the registry, at its --http.
+  - job_name: streamlift-registry
+    static_configs:
+      - targets: ["10.0.0.1:7301", "10.0.0.2:7301", "10.0.0.3:7301"]

@@ -220,7 +220,7 @@ paths:
       operationId: replicas
       tags: [operations]
       summary: What each of a stream's nodes holds, and why it is or is not moving.
-      description: Needs the admin right on the stream.
+      description: Needs the right to operate on the stream.
       responses:
         "200":
           description: The registry's word and the nodes'.
@@ -234,7 +234,7 @@ paths:
       summary: Streams with a prefix, in some condition, or that a wave has yet to move, in name order.
       description: >-
         Give at most one of prefix, condition and wave. A listing by prefix, which is the default, leaves out streams that the
-        caller may not read, and those that are deleted for good. The other two need the admin right on the whole cluster.
+        caller may not read, and those that are deleted for good. The other two need the right to operate on the whole cluster.
       parameters:
         - { name: prefix, in: query, description: Empty for every stream., schema: { type: string } }
         - { name: condition, in: query, schema: { enum: [syncing, degraded, waiting, unreachable, lost] }, description: "`waiting` includes the unreachable streams." }
@@ -268,7 +268,7 @@ paths:
     get:
       operationId: listRetentionDefaults
       tags: [streams]
-      summary: The limits with which new streams are created, for the prefixes on which the caller has the admin right.
+      summary: The limits with which new streams are created, for the prefixes on which the caller may operate.
       responses:
         "200":
           description: In the order of their prefixes. A new stream gets those of the longest that its name has.
@@ -529,7 +529,7 @@ paths:
       operationId: startWave
       tags: [waves]
       summary: Bring every stream with a prefix to a factor, while it goes on serving.
-      description: Needs the admin right on the prefix, as does everything else about a wave.
+      description: Needs the right to operate on the prefix, as does everything else about a wave. Once it has run to its end, new streams there start at its factor.
       requestBody:
         required: true
         content:
@@ -542,6 +542,7 @@ paths:
                 factor: { $ref: "#/components/schemas/Factor" }
                 onto: { $ref: "#/components/schemas/Names", description: The only nodes that the streams may end up on. }
                 cap_bytes_per_second: { $ref: "#/components/schemas/Count", description: For each node; 0 is no cap. }
+                existing_only: { type: boolean, description: Leave the factor of new streams as it is. }
                 finish_in_seconds: { $ref: "#/components/schemas/Count", description: Go fast enough to end within this even if appends notice; 0 is no deadline. }
       responses: &wave
         "200":
@@ -644,13 +645,70 @@ paths:
       operationId: activity
       tags: [operations]
       summary: Append latency and the progress of waves over time, and each node's load.
-      description: Needs the admin right on the whole cluster. The registry keeps it in memory only.
+      description: Needs the right to operate on the whole cluster. The registry keeps it in memory only.
       parameters:
         - { name: seconds, in: query, schema: { type: integer, minimum: 1, maximum: 86400, default: 600 } }
       responses:
         "200":
           description: In steps of 1 s for up to 12 minutes, of 10 s for up to 2 hours, and otherwise of 2 minutes.
           content: { application/json: { schema: { $ref: "#/components/schemas/Activity" } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/factor-defaults:
+    get:
+      operationId: listFactorDefaults
+      tags: [waves]
+      summary: The factors with which new streams are created, for the prefixes on which the caller may operate.
+      responses:
+        "200":
+          description: In the order of their prefixes. A new stream gets that of the longest that its name has, or else the cluster's default_factor.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [defaults]
+                properties:
+                  defaults:
+                    type: array
+                    items:
+                      type: object
+                      required: [prefix, factor]
+                      properties:
+                        prefix: { type: string }
+                        factor: { $ref: "#/components/schemas/Factor" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/audit:
+    get:
+      operationId: listAudit
+      tags: [operations]
+      summary: Administrative changes, erasures and deletions for good, each with its caller.
+      description: Needs the right to operate on the whole cluster.
+      parameters:
+        - { name: after, in: query, description: The number of the last entry that the caller has. Without it the newest are given., schema: { type: integer, minimum: 0 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: Oldest first. A gap in the numbers means that those entries are no longer kept.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, last_number]
+                properties:
+                  last_number: { $ref: "#/components/schemas/Count" }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [number, time, caller, address, action, detail]
+                      properties:
+                        number: { $ref: "#/components/schemas/Count" }
+                        time: { $ref: "#/components/schemas/Time" }
+                        caller: { type: string }
+                        address: { type: string }
+                        action: { type: string }
+                        detail: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
   /healthz:

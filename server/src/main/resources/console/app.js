@@ -83,11 +83,11 @@ function signIn() {
   return h(
     "form.card.sign-in",
     { onsubmit },
-    h("h1", "This cluster asks for an admin's token"),
+    h("h1", "This cluster asks for an operator's token"),
     h(
       "p",
       "It is kept in this tab until you close it. An administrator makes one with ",
-      h("code", "streamlift token create"),
+      h("code", "streamlift token create NAME --operate ''"),
       ".",
     ),
     h("input", {

@@ -18,6 +18,7 @@ export function streamPage(name) {
   let recordProblem = null;
   let events = [];
   let eventsProblem = null;
+  let mayRead = true;
   let paused = false;
   let following = new AbortController();
   let drawDue = false;
@@ -38,7 +39,7 @@ export function streamPage(name) {
 
   /** The read comes first also because it fails for a stream that does not exist, which a tail would create. */
   async function watchEvents() {
-    for (; open; await sleep(POLL_MILLIS / 2)) {
+    for (; open && mayRead; await sleep(POLL_MILLIS / 2)) {
       if (paused || document.hidden) continue;
       const { signal } = (following = new AbortController());
       try {
@@ -50,6 +51,7 @@ export function streamPage(name) {
         take(last.reverse());
         await tail(name, from, EVENTS_SHOWN, signal, take);
       } catch (failure) {
+        mayRead = failure.status !== 403;
         eventsProblem = signal.aborted ? null : failure.message;
         redraw();
       }
@@ -77,7 +79,6 @@ export function streamPage(name) {
     const title = h("h1.name", untrusted(name));
     if (recordProblem?.status === 404)
       return [title, h("p.empty", "There is no such stream. The first append creates it.")];
-    const state = paused ? badge("plain", "paused") : eventsProblem ? badge("warn", "cut off") : badge("good", "live");
     return [
       title,
       h(
@@ -85,15 +86,20 @@ export function streamPage(name) {
         recordProblem && h("p.problem", `The record cannot be had: ${recordProblem.message}.`),
         record && recordView(record, events),
       ),
-      card(
-        "Newest events",
-        h("div.buttons", state, h("button", { onclick: togglePause }, paused ? "Follow" : "Pause")),
-        eventsProblem && h("p.problem", `The events cannot be had: ${eventsProblem}.`),
-        events.length > 0
-          ? h("div.events", table([">Position", "Time", "Type", "Data"], events.map(eventRow)))
-          : !eventsProblem && h("p.empty", "None yet."),
-      ),
+      mayRead ? eventsView() : h("p.empty", "This token may not read this stream's events."),
     ];
+  }
+
+  function eventsView() {
+    const state = paused ? badge("plain", "paused") : eventsProblem ? badge("warn", "cut off") : badge("good", "live");
+    return card(
+      "Newest events",
+      h("div.buttons", state, h("button", { onclick: togglePause }, paused ? "Follow" : "Pause")),
+      eventsProblem && h("p.problem", `The events cannot be had: ${eventsProblem}.`),
+      events.length > 0
+        ? h("div.events", table([">Position", "Time", "Type", "Data"], events.map(eventRow)))
+        : !eventsProblem && h("p.empty", "None yet."),
+    );
   }
 
   return {

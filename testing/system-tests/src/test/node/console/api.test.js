@@ -54,6 +54,18 @@ test("defaults for retention", async () => {
   assert.deepEqual((await call(`GET ${path}`)).defaults, []);
 });
 
+test("default factors and the audit trail", async () => {
+  const { last_number } = await call("GET /v1/audit");
+  await call("POST /v1/waves", { body: { prefix: "wide/", factor: 3, existing_only: false } });
+  await eventually("the wave has left its factor", async () =>
+    (await call("GET /v1/factor-defaults")).defaults.some(({ prefix, factor }) => prefix === "wide/" && factor === 3),
+  );
+  const { entries } = await call("GET /v1/audit", { query: { after: last_number, limit: 1 } });
+  assert.equal(entries[0].action, "wave.start");
+  await call("GET /v1/audit", { token: READER_TOKEN, status: 403 });
+  await call("GET /v1/audit", { query: { limit: 5000 }, status: 400 });
+});
+
 test("many streams", async () => {
   await call("POST /v1/streams/{name}/events", { subject: "many/1", body: { events: [{ data: 1 }] } });
   await call("GET /v1/streams/{name}/events", { subject: "many/1", query: { from_time: "2024-05-01T11:30:00+02:00" } });

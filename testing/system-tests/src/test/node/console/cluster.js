@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { fileURLToPath } from "node:url";
 import { nodes } from "../kurrent/cluster.js";
 
-export const { ADMIN_TOKEN, READER_TOKEN } = process.env;
+export const { ADMIN_TOKEN, OPERATOR_TOKEN, READER_TOKEN } = process.env;
+export const members = process.env.MEMBERS.split(" ");
 export const ROOT = fileURLToPath(new URL("../../../../../../", import.meta.url));
 
 export function request(method, path, body, token = ADMIN_TOKEN) {

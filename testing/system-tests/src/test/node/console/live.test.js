@@ -4,11 +4,22 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { blankPage, fitsItsWindow, open, press, screenshot, sees } from "./browser.js";
-import { ADMIN_TOKEN, READER_TOKEN, api, append, eventsOf, eventually, nodes, range, request } from "./cluster.js";
+import {
+  ADMIN_TOKEN,
+  OPERATOR_TOKEN,
+  READER_TOKEN,
+  api,
+  append,
+  eventsOf,
+  eventually,
+  nodes,
+  range,
+  request,
+} from "./cluster.js";
 
 const stateOf = async (wave) => (await api("GET", `/v1/waves/${wave.id}`)).state;
 
-test("it asks for a token, and takes only an admin's", async (t) => {
+test("it asks for a token, and takes no reader's", async (t) => {
   const page = await open(t, "", { token: null });
   const signIn = async (token) => {
     await page.getByLabel("Token").fill(token);
@@ -25,6 +36,17 @@ test("it asks for a token, and takes only an admin's", async (t) => {
   assert.deepEqual(await page.context().cookies(), []);
   await press(page, "Sign out");
   await sees(page, "h1", "token");
+});
+
+test("an operator's token opens every page, and shows no event", async (t) => {
+  await append("private/1", { data: "a secret" });
+  const page = await open(t, "", { token: OPERATOR_TOKEN });
+  await sees(page, ".figure", "4 of 4");
+
+  await page.evaluate(() => (location.hash = "#/stream/private%2F1"));
+  await sees(page, ".figure", "on one disk only");
+  await sees(page, ".empty", "may not read this stream's events");
+  assert.doesNotMatch(await page.content(), /a secret/);
 });
 
 test("someone who comes in mid-wave sees its past and what holds it up, and can steer it", async (t) => {

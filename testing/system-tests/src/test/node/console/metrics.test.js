@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { READER_TOKEN, ROOT, api, eventually, feedWorker, nodes, slowWave } from "./cluster.js";
+import { READER_TOKEN, ROOT, api, eventually, feedWorker, members, nodes, slowWave } from "./cluster.js";
 
 const EXAMPLES = `${ROOT}deploy/prometheus`;
 
@@ -40,8 +40,9 @@ test("in mid-wave, the metrics are well formed, name no stream, and have all tha
     return valueOf(ofCluster, "streamlift_cluster_streams_syncing") > 0;
   });
   const ofNodes = await Promise.all(nodes.map((node) => scrape(`${node.http}/metrics`)));
+  const ofMembers = await Promise.all(members.map((member) => scrape(`${member}/metrics`)));
 
-  for (const text of [ofCluster, ...ofNodes]) {
+  for (const text of [ofCluster, ...ofNodes, ...ofMembers]) {
     promtool("check metrics", text);
     assert.doesNotMatch(text, /scraped/);
   }
@@ -51,11 +52,14 @@ test("in mid-wave, the metrics are well formed, name no stream, and have all tha
   assert.ok(total("streamlift_append_duration_seconds_count") >= 12);
   assert.ok(total("streamlift_append_duration_seconds_sum") > 0);
   assert.equal(total("streamlift_registry_connected"), nodes.length);
+  assert.equal(ofMembers.filter((text) => valueOf(text, "streamlift_registry_leader") === 1).length, 1);
+  const backedUp = valueOf(ofCluster, 'streamlift_cluster_last_backup_timestamp_seconds{kind="streams",prefix=""}');
+  assert.ok(Math.abs(Date.now() / 1000 - backedUp) < 600, ofCluster);
 
   const written = [`${EXAMPLES}/alerts.yml`, `${ROOT}docs/operations/monitoring.md`]
     .map((file) => readFileSync(file, "utf8"))
     .join();
   for (const name of new Set(written.match(/streamlift_\w+/g))) {
-    assert.match(ofCluster + ofNodes[0], new RegExp(`^(# TYPE )?${name}[ {]`, "m"));
+    assert.match(ofCluster + ofNodes[0] + ofMembers[0], new RegExp(`^(# TYPE )?${name}[ {]`, "m"));
   }
 });

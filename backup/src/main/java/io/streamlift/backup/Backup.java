@@ -13,6 +13,7 @@ import io.streamlift.backup.format.Source;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.run.Workers;
+import io.streamlift.client.Admin;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
@@ -20,6 +21,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -78,7 +81,24 @@ public final class Backup {
             }
             // Last, so that it knows of as many revocations as it can.
             writer.setSettings(SettingsBackup.read(client.admin(), prefix, writer.earlierSettings(), progress));
-            return writer.finish(begunMillis, false, List.of());
+            Generation written = writer.finish(begunMillis, false, List.of());
+            if (progress.counts().failed() == 0) {
+                report(
+                        client.admin(),
+                        new GoodBackup(GoodBackup.Kind.STREAMS, prefix, begunMillis),
+                        part,
+                        progress::note);
+            }
+            return written;
+        }
+    }
+
+    /** Tells the cluster, for its metrics. The backup is good whether or not that works. */
+    public static void report(Admin admin, GoodBackup backup, Part part, Consumer<String> warn) {
+        try {
+            await(admin.reportBackup(backup, part.number(), part.count()));
+        } catch (StreamliftException e) {
+            warn.accept("All is saved, but the cluster's metrics may not show that: " + e.getMessage());
         }
     }
 

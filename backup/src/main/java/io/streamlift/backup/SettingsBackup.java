@@ -10,6 +10,7 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.stream.StreamName;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Reads what a backup saves besides streams. One of a prefix has only the defaults under it, since the rest is the whole cluster's. What a
@@ -29,9 +31,16 @@ public final class SettingsBackup {
 
     public static SavedSettings read(Admin admin, String prefix, SavedSettings earlier, Progress progress) {
         try {
-            List<RetentionDefault> defaults = defaultsOf(admin, prefix, earlier.defaults());
+            List<RetentionDefault> defaults = defaultsOf(
+                    admin,
+                    prefix,
+                    await(admin.retentionDefaults().list()),
+                    earlier.defaults(),
+                    RetentionDefault::prefix);
+            List<FactorDefault> factors =
+                    defaultsOf(admin, prefix, await(admin.factorDefaults()), earlier.factors(), FactorDefault::prefix);
             if (!prefix.isEmpty()) {
-                return new SavedSettings(0, 0, defaults, null, 0);
+                return new SavedSettings(0, 0, defaults, factors, null, 0);
             }
             ClusterStatus status = await(admin.status());
             long nowMillis = System.currentTimeMillis();
@@ -49,6 +58,7 @@ public final class SettingsBackup {
                     status.defaultFactor(),
                     status.graceMillis(),
                     defaults,
+                    factors,
                     tokens.orElse(earlier.tokens()),
                     tokens.isPresent() ? nowMillis : earlier.tokensMillis());
         } catch (StreamliftException e) {
@@ -57,18 +67,20 @@ public final class SettingsBackup {
         }
     }
 
-    /** A listing leaves out the defaults that the caller may not change. A query that needs the same right tells those from the removed. */
-    private static List<RetentionDefault> defaultsOf(Admin admin, String prefix, List<RetentionDefault> earlier) {
-        Map<String, RetentionDefault> byPrefix = new TreeMap<>();
-        await(admin.retentionDefaults().list()).stream()
-                .filter(each -> each.prefix().startsWith(prefix))
-                .forEach(each -> byPrefix.put(each.prefix(), each));
-        for (RetentionDefault saved : earlier) {
-            var query = new AdminRequest.Explain(List.of(StreamName.of(saved.prefix())));
-            if (!byPrefix.containsKey(saved.prefix())
+    /** A listing leaves out the defaults of prefixes on which the caller may not operate. A query that needs the same right tells those from the removed. */
+    private static <D> List<D> defaultsOf(
+            Admin admin, String prefix, List<D> listed, List<D> earlier, Function<D, String> prefixOf) {
+        Map<String, D> byPrefix = new TreeMap<>();
+        listed.stream()
+                .filter(each -> prefixOf.apply(each).startsWith(prefix))
+                .forEach(each -> byPrefix.put(prefixOf.apply(each), each));
+        for (D saved : earlier) {
+            String its = prefixOf.apply(saved);
+            var query = new AdminRequest.Explain(List.of(StreamName.of(its)));
+            if (!byPrefix.containsKey(its)
                     && unlessDenied(admin.send(query, RegistryReply.Explanations.class))
                             .isEmpty()) {
-                byPrefix.put(saved.prefix(), saved);
+                byPrefix.put(its, saved);
             }
         }
         return List.copyOf(byPrefix.values());

@@ -14,6 +14,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
 import java.time.Instant;
@@ -57,6 +58,7 @@ public final class SettingsRestore {
         }
         SavedSettings saved = chosen.settings();
         attempt("the defaults for retention", () -> restoreDefaults(saved.defaults(), prefix));
+        attempt("the default factors", () -> restoreFactors(saved.factors(), prefix));
         if (prefix.isEmpty() && saved.defaultFactor() != 0) {
             attempt("the settings", () -> restoreSettings(saved));
             List<TokenInfo> tokens = saved.tokens();
@@ -117,6 +119,20 @@ public final class SettingsRestore {
                         () -> await(
                                 admin.retentionDefaults().set(each.prefix(), each.maxAgeMillis(), each.maxCount())));
             } else if (!own.equals(each.withDelegate(0))) {
+                leave(what, "the cluster has another");
+            }
+        });
+    }
+
+    private void restoreFactors(List<FactorDefault> saved, String prefix) {
+        Map<String, Integer> present = await(admin.factorDefaults()).stream()
+                .collect(Collectors.toMap(FactorDefault::prefix, FactorDefault::factor));
+        saved.stream().filter(each -> each.prefix().startsWith(prefix)).forEach(each -> {
+            String what = "the default factor of " + each.factor() + each.scope();
+            Integer own = present.get(each.prefix());
+            if (own == null) {
+                change(what, () -> await(admin.setFactorDefault(each.prefix(), each.factor())));
+            } else if (own != each.factor()) {
                 leave(what, "the cluster has another");
             }
         });

@@ -1,5 +1,6 @@
 package io.streamlift.cli;
 
+import io.streamlift.cli.access.AuditCommand;
 import io.streamlift.cli.access.CertsCommand;
 import io.streamlift.cli.access.TokenCommand;
 import io.streamlift.cli.backup.BackupCommand;
@@ -73,6 +74,7 @@ public final class Main {
             SettingsCommand.class,
             CertsCommand.class,
             TokenCommand.class,
+            AuditCommand.class,
             BenchCommand.class,
             WorkloadCommand.class);
 

@@ -2,7 +2,7 @@ package io.streamlift.cli;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.wire.Hello;
-import java.util.ResourceBundle;
+import io.streamlift.server.metrics.Build;
 import picocli.CommandLine.IVersionProvider;
 
 /** What {@code --version} prints. */
@@ -10,7 +10,7 @@ final class VersionText implements IVersionProvider {
     @Override
     public String[] getVersion() {
         return new String[] {
-            "streamlift " + ResourceBundle.getBundle("io.streamlift.cli.build").getString("version"),
+            "streamlift " + Build.VERSION,
             "cluster version " + ClusterVersion.SERVED + ", which opens the data of version " + ClusterVersion.FIRST
                     + " and later",
             "client protocol " + Hello.CLIENT_VERSION + ", server protocol " + Hello.SERVER_VERSION

@@ -11,6 +11,8 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
+import io.streamlift.protocol.registry.FactorDefault;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
@@ -24,11 +26,13 @@ import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -43,9 +47,16 @@ public final class Admin {
     private static final int PROBE_POLLS = 30;
 
     private final StreamliftClient client;
+    private final UnaryOperator<AdminRequest> amend;
 
     Admin(StreamliftClient client) {
+        this(client, UnaryOperator.identity());
+    }
+
+    /** Each request passes through {@code amend} before it is sent. */
+    Admin(StreamliftClient client, UnaryOperator<AdminRequest> amend) {
         this.client = client;
+        this.amend = amend;
     }
 
     public CompletableFuture<ClusterStatus> status() {
@@ -87,6 +98,40 @@ public final class Admin {
 
     public RetentionDefaults retentionDefaults() {
         return new RetentionDefaults(this);
+    }
+
+    /** The prefixes that have a default factor of their own, as far as the client may operate on them. */
+    public CompletableFuture<List<FactorDefault>> factorDefaults() {
+        return sendFromFourthVersion(new AdminRequest.ListFactorDefaults(), RegistryReply.FactorDefaults.class)
+                .thenApply(reply ->
+                        reply.map(RegistryReply.FactorDefaults::defaults).orElse(List.of()));
+    }
+
+    /** Sets the factor of new streams under the prefix, or removes it with {@link FactorDefault#INHERIT}. It needs cluster version 4. */
+    public CompletableFuture<Void> setFactorDefault(String prefix, int factor) {
+        return sendFromFourthVersion(
+                        new AdminRequest.SetFactorDefault(new FactorDefault(prefix, factor, 0)),
+                        RegistryReply.Done.class)
+                .thenApply(reply -> reply.orElseThrow(() -> needsFinalizing("a prefix can have a default factor")))
+                .thenAccept(done -> {});
+    }
+
+    /** Up to 1,000 entries of the audit trail that follow the one with that number, or with {@link AdminRequest.ListAudit#LATEST} the newest. */
+    public CompletableFuture<RegistryReply.Audit> audit(long after, int limit) {
+        return sendFromFourthVersion(new AdminRequest.ListAudit(after, limit), RegistryReply.Audit.class)
+                .thenApply(reply -> reply.orElseThrow(() -> needsFinalizing("the audit trail is kept")));
+    }
+
+    /** Tells the cluster's metrics that a part of a backup has ended well. It does nothing before cluster version 4. */
+    public CompletableFuture<Void> reportBackup(GoodBackup backup, int part, int parts) {
+        return sendFromFourthVersion(new AdminRequest.ReportBackup(backup, part, parts), RegistryReply.Done.class)
+                .thenAccept(done -> {});
+    }
+
+    /** The last good backup of each kind and prefix. */
+    public CompletableFuture<List<GoodBackup>> backups() {
+        return sendFromFourthVersion(new AdminRequest.ListBackups(), RegistryReply.Backups.class)
+                .thenApply(reply -> reply.map(RegistryReply.Backups::latest).orElse(List.of()));
     }
 
     public CompletableFuture<WaveStatus> startWave(WaveSpec spec) {
@@ -145,8 +190,7 @@ public final class Admin {
     public CompletableFuture<String> setMaintenance(String node, Duration duration) {
         return versions()
                 .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
-                        ? CompletableFuture.failedFuture(new StreamliftException(
-                                ErrorCode.INVALID, "a node can be put into maintenance only after 'cluster finalize'"))
+                        ? CompletableFuture.failedFuture(needsFinalizing("a node can be put into maintenance"))
                         : send(new AdminRequest.SetMaintenance(node, duration.toMillis()), RegistryReply.Done.class))
                 .thenApply(RegistryReply.Done::message);
     }
@@ -190,9 +234,20 @@ public final class Admin {
 
     /** Makes a token. The cluster never learns its secret, so this is the only time that it can be had. */
     public CompletableFuture<Token> createToken(String name, List<Grant> grants) {
+        return createToken(name, grants, Duration.ZERO);
+    }
+
+    /** The same, for a token that expires so long from now, or with zero never. Any other time needs cluster version 4. */
+    public CompletableFuture<Token> createToken(String name, List<Grant> grants, Duration lifetime) {
         Secret secret = Secret.random();
         return send(
-                        new AdminRequest.CreateToken(name, List.copyOf(grants), secret.digest()),
+                        new AdminRequest.CreateToken(
+                                name,
+                                List.copyOf(grants),
+                                secret.digest(),
+                                lifetime.compareTo(Duration.ZERO) > 0
+                                        ? Math.max(1, lifetime.toMillis())
+                                        : lifetime.toMillis()),
                         RegistryReply.Tokens.class)
                 .thenApply(reply -> new Token(reply.tokens().get(0).id(), secret));
     }
@@ -230,8 +285,21 @@ public final class Admin {
             return CompletableFuture.failedFuture(new StreamliftException(ErrorCode.INVALID, problem));
         }
         return client.call(
-                (core, timeout, to) -> core.administer(request, timeout, to),
+                (core, timeout, to) -> core.administer(amend.apply(request), timeout, to),
                 answer -> Answers.expect(replyType, Answers.toRegistryReply(answer)));
+    }
+
+    /** Gives nothing in a cluster of an earlier version, whose servers may not be able to read the request. */
+    private <R extends RegistryReply> CompletableFuture<Optional<R>> sendFromFourthVersion(
+            AdminRequest request, Class<R> replyType) {
+        return versions()
+                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : send(request, replyType).thenApply(Optional::of));
+    }
+
+    private static StreamliftException needsFinalizing(String what) {
+        return new StreamliftException(ErrorCode.INVALID, what + " only after 'cluster finalize'");
     }
 
     private static Set<StreamName> namesIn(RegistryReply.Streams reply) {

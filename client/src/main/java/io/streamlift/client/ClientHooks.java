@@ -5,10 +5,12 @@ import io.streamlift.client.core.Consent;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 
 /** How a node's gateway and the feed drive a client. It is no part of the API for applications, and may change in any release. */
 public final class ClientHooks {
@@ -33,6 +35,11 @@ public final class ClientHooks {
      */
     public static StreamliftClient onBehalfOf(StreamliftClient client, Object caller) {
         return client.onBehalfOf(caller);
+    }
+
+    /** The client's admin, whose every request passes through {@code amend} before it is sent. */
+    public static Admin adminOf(StreamliftClient client, UnaryOperator<AdminRequest> amend) {
+        return new Admin(client, amend);
     }
 
     /** Sends the node of that id a request, which is made anew from the id of each attempt. */

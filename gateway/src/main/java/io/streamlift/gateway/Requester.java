@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.core.Consent;
+import io.streamlift.gateway.access.Auditor;
 import io.streamlift.gateway.access.Denial;
 import io.streamlift.protocol.Limits;
 import java.time.Duration;
@@ -25,9 +26,20 @@ public record Requester(
         long arrivedNanos,
         BooleanSupplier isAlert,
         BooleanSupplier hasHungUp,
-        UnaryOperator<Consent> guard) {
+        UnaryOperator<Consent> guard,
+        Auditor auditor) {
     /** Its body may be large, and its ids make it harmless for this long. See {@link Limits#ID_MEMORY_MILLIS}. */
     private static final long MAX_APPEND_ARRIVING_MILLIS = 60_000;
+
+    /** One whose changes are not audited. */
+    public Requester(
+            long begunNanos,
+            long arrivedNanos,
+            BooleanSupplier isAlert,
+            BooleanSupplier hasHungUp,
+            UnaryOperator<Consent> guard) {
+        this(begunNanos, arrivedNanos, isAlert, hasHungUp, guard, Auditor.NONE);
+    }
 
     /** The sender of a request that came by the connection. */
     public static Requester on(
@@ -37,13 +49,19 @@ public record Requester(
                 arrivedNanos,
                 input::isAlert,
                 hasHungUp,
-                consent -> Standstills.guard(connection, begunNanos, consent));
+                consent -> Standstills.guard(connection, begunNanos, consent),
+                Auditor.of(connection));
     }
 
     /** The same requester, who is also gone once that is true. */
     public Requester until(BooleanSupplier isRevoked) {
         return new Requester(
-                begunNanos, arrivedNanos, isAlert, () -> hasHungUp.getAsBoolean() || isRevoked.getAsBoolean(), guard);
+                begunNanos,
+                arrivedNanos,
+                isAlert,
+                () -> hasHungUp.getAsBoolean() || isRevoked.getAsBoolean(),
+                guard,
+                auditor);
     }
 
     /**

@@ -25,13 +25,20 @@ final class DeleteCall {
             throw Problem.unsupported("deleting metadata; set it to {} instead");
         }
         Expectation expected = Expectation.of(target);
-        Problem.afterChange(call, streams.delete(stream, expected, forGood), outcome -> {
-            if (!outcome.accepted()) {
-                throw Problem.conflict(stream, expected, outcome.nextPosition());
-            }
-            call.finish(DeleteAnswer.newBuilder()
-                    .setGlobalPosition(Wire.ZERO_POSITION)
-                    .build());
-        });
+        Problem.afterChange(
+                call,
+                streams.delete(
+                        stream,
+                        expected,
+                        forGood,
+                        call.requester(call.begunNanos()).auditor()),
+                outcome -> {
+                    if (!outcome.accepted()) {
+                        throw Problem.conflict(stream, expected, outcome.nextPosition());
+                    }
+                    call.finish(DeleteAnswer.newBuilder()
+                            .setGlobalPosition(Wire.ZERO_POSITION)
+                            .build());
+                });
     }
 }

@@ -6,6 +6,7 @@ import io.streamlift.client.AppendResult;
 import io.streamlift.client.Kept;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.gateway.access.Auditor;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.kurrent.grpc.Call;
 import io.streamlift.protocol.access.Right;
@@ -82,11 +83,11 @@ record Streams(StreamliftClient client, Caller caller) {
                 : write(stream, expected.nextPosition(), events);
     }
 
-    CompletableFuture<Outcome> delete(String stream, Expectation expected, boolean forGood) {
+    CompletableFuture<Outcome> delete(String stream, Expectation expected, boolean forGood, Auditor auditor) {
         require(Right.ADMIN, stream);
         if (expected.nextPosition() == StreamliftClient.ANY_POSITION && !forGood) {
             // A plain deletion spares the appends that race with it, and one of those may expect the stream to exist.
-            return deleteAt(stream, StreamliftClient.STREAM_EXISTS, false)
+            return deleteAt(stream, StreamliftClient.STREAM_EXISTS, false, auditor)
                     .thenCompose(outcome -> outcome.accepted() ? completedFuture(outcome) : deleteNothing(stream));
         }
         // The leader checks the condition again. "No stream" goes as the end that was seen: only an append could undo
@@ -96,7 +97,8 @@ record Streams(StreamliftClient client, Caller caller) {
                         ? deleteAt(
                                 stream,
                                 expected.nextPosition() == 0 ? kept.nextPosition() : expected.nextPosition(),
-                                forGood)
+                                forGood,
+                                auditor)
                         : completedFuture(outcome(false, kept)));
     }
 
@@ -122,9 +124,9 @@ record Streams(StreamliftClient client, Caller caller) {
         });
     }
 
-    private CompletableFuture<Outcome> deleteAt(String stream, long expected, boolean forGood) {
+    private CompletableFuture<Outcome> deleteAt(String stream, long expected, boolean forGood, Auditor auditor) {
         var keeper = client.retention(stream).expecting(expected);
-        return (forGood ? keeper.deleteForGood() : keeper.delete())
+        return (forGood ? auditor.deleteForGood(caller, stream, keeper::deleteForGood) : keeper.delete())
                 .thenApply(left -> outcome(true, left))
                 .exceptionally(failure -> {
                     if (Problem.cause(failure) instanceof StreamliftException.WrongPosition wrong) {

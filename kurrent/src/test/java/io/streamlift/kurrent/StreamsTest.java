@@ -3,6 +3,7 @@ package io.streamlift.kurrent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.Events;
+import io.streamlift.gateway.access.Auditor;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -39,7 +40,7 @@ class StreamsTest {
             return new Response.Retained(request.id(), record, 0, 0);
         })) {
             Streams.Outcome outcome = node.streams()
-                    .delete("s", new Expectation(Request.ANY_POSITION), false)
+                    .delete("s", new Expectation(Request.ANY_POSITION), false, Auditor.NONE)
                     .join();
 
             assertThat(outcome).isEqualTo(new Streams.Outcome(true, 0));

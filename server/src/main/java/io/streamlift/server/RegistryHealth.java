@@ -17,6 +17,8 @@ import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.tls.Tls;
 import io.streamlift.registry.server.RegistryServer;
 import io.streamlift.server.http.HttpPort;
+import io.streamlift.server.metrics.Exposition;
+import io.streamlift.server.metrics.MemberMetrics;
 import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
 import java.util.Optional;
@@ -25,7 +27,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** {@code GET /healthz} and {@code GET /readyz} of a registry member: 200 once it votes, and until then 503 with what it is waiting for. */
+/** A registry member's HTTP port. It has {@code /metrics}, and {@code /healthz} and {@code /readyz}, which say 200 once it votes, and until then 503 with what it is waiting for. */
 public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject> {
     private static final JsonFactory JSON = new JsonFactory();
 
@@ -53,10 +55,7 @@ public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (part instanceof HttpRequest request && !answered) {
             answered = true;
-            FullHttpResponse response =
-                    request.uri().startsWith("/healthz") || request.uri().startsWith("/readyz")
-                            ? health()
-                            : new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_FOUND);
+            FullHttpResponse response = answer(request.uri());
             response.headers()
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
                     .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
@@ -68,6 +67,22 @@ public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         var _ = context.close();
+    }
+
+    private FullHttpResponse answer(String uri) {
+        if (uri.startsWith("/healthz") || uri.startsWith("/readyz")) {
+            return health();
+        }
+        return uri.split("\\?", 2)[0].equals("/metrics")
+                ? metrics()
+                : new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_FOUND);
+    }
+
+    private FullHttpResponse metrics() {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.OK, Unpooled.wrappedBuffer(MemberMetrics.of(member)));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, Exposition.CONTENT_TYPE);
+        return response;
     }
 
     private FullHttpResponse health() {

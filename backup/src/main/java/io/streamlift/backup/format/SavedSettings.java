@@ -1,6 +1,7 @@
 package io.streamlift.backup.format;
 
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -18,15 +19,17 @@ public record SavedSettings(
         int defaultFactor,
         long graceMillis,
         List<RetentionDefault> defaults,
+        List<FactorDefault> factors,
         @Nullable List<TokenInfo> tokens,
         long tokensMillis) {
-    public static final SavedSettings NONE = new SavedSettings(0, 0, List.of(), null, 0);
+    public static final SavedSettings NONE = new SavedSettings(0, 0, List.of(), List.of(), null, 0);
 
     static SavedSettings read(WireReader in) {
         return new SavedSettings(
                 in.varint(),
                 in.varlong(),
                 in.list(RetentionDefault::read),
+                in.list(FactorDefault::read),
                 in.bool() ? in.list(TokenInfo::read) : null,
                 in.varlong());
     }
@@ -35,6 +38,7 @@ public record SavedSettings(
         out.varint(defaultFactor);
         out.varint(graceMillis);
         out.list(defaults, RetentionDefault::write);
+        out.list(factors, FactorDefault::write);
         out.bool(tokens != null);
         if (tokens != null) {
             out.list(tokens, TokenInfo::write);

@@ -1,5 +1,6 @@
 package io.streamlift.cli.access;
 
+import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -12,6 +13,7 @@ import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,9 +47,16 @@ public final class TokenCommand {
         List<String> erase = new ArrayList<>();
 
         @Option(
+                names = "--operate",
+                paramLabel = "PREFIX",
+                description =
+                        "Run waves and diagnose streams, but see no event. With '', also the console, drains and settings.")
+        List<String> operate = new ArrayList<>();
+
+        @Option(
                 names = "--admin",
                 paramLabel = "PREFIX",
-                description = "All three, and waves and deleting. With '', all that an operator can do.")
+                description = "All of these, and deleting. With '', all that an operator's certificate can do.")
         List<String> admin = new ArrayList<>();
 
         List<Grant> all() {
@@ -55,6 +64,7 @@ public final class TokenCommand {
             read.forEach(prefix -> all.add(new Grant(Right.READ, prefix)));
             append.forEach(prefix -> all.add(new Grant(Right.APPEND, prefix)));
             erase.forEach(prefix -> all.add(new Grant(Right.ERASE, prefix)));
+            operate.forEach(prefix -> all.add(new Grant(Right.OPERATE, prefix)));
             admin.forEach(prefix -> all.add(new Grant(Right.ADMIN, prefix)));
             return all;
         }
@@ -94,6 +104,8 @@ public final class TokenCommand {
             String name,
             String created,
             boolean revoked,
+            @Nullable String expires,
+            boolean expired,
             List<String> grants,
             @Nullable Long requestsPerSecond,
             @Nullable Long bytesPerSecond,
@@ -104,6 +116,11 @@ public final class TokenCommand {
                     token.name(),
                     Instant.ofEpochSecond(token.createdMillis() / 1000).toString(),
                     token.revoked(),
+                    token.expiresMillis() == TokenInfo.NEVER
+                            ? null
+                            : Instant.ofEpochSecond(token.expiresMillis() / 1000)
+                                    .toString(),
+                    token.hasExpiredAt(System.currentTimeMillis()),
                     token.grants().stream().map(Grant::toString).toList(),
                     unlessUnlimited(token.limits().requestsPerSecond()),
                     unlessUnlimited(token.limits().bytesPerSecond()),
@@ -112,6 +129,13 @@ public final class TokenCommand {
 
         private static @Nullable Long unlessUnlimited(long rate) {
             return rate == TokenLimits.UNLIMITED ? null : rate;
+        }
+
+        String state() {
+            if (revoked) {
+                return "revoked";
+            }
+            return expires == null ? "valid" : (expired ? "expired " : "valid until ") + expires;
         }
 
         String describeLimits() {
@@ -131,16 +155,27 @@ public final class TokenCommand {
 
     @Command(
             header = "Make a token, and print it. It cannot be shown again.",
-            description = "Each of --read, --append, --erase and --admin may be repeated.")
+            description = "Each of --read, --append, --erase, --operate and --admin may be repeated.")
     void create(
             @Parameters(paramLabel = "NAME", description = "Who or what it is for.") String name,
             @Mixin Grants grants,
+            @Option(
+                            names = "--expires",
+                            paramLabel = "TIME",
+                            description =
+                                    "Let it work only for so long, such as 12h or 90d. Default: until it is revoked.")
+                    @Nullable
+                    String expires,
             @Mixin Rates rates,
             @Mixin Target target,
             @Mixin Output output) {
+        Duration lifetime = Duration.ofMillis(expires == null ? 0 : Durations.millis("--expires", expires));
         try (Session session = target.connect()) {
+            if (expires != null || !grants.operate.isEmpty()) {
+                session.requireFourthVersion("a token can expire, or have the right to operate,");
+            }
             Admin admin = session.client().admin();
-            Token token = BlockingClient.await(admin.createToken(name, grants.all()));
+            Token token = BlockingClient.await(admin.createToken(name, grants.all(), lifetime));
             if (!rates.change().equals(TokenLimits.Change.NOTHING)) {
                 limitOrRevoke(admin, token.id(), rates.change());
             }
@@ -188,7 +223,7 @@ public final class TokenCommand {
                                     one.id,
                                     one.name,
                                     one.created,
-                                    one.revoked ? "revoked" : "valid",
+                                    one.state(),
                                     String.join(" ", one.grants),
                                     one.describeLimits())));
         }

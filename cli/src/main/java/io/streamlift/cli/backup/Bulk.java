@@ -46,7 +46,7 @@ final class Bulk {
                     ? e
                     : new IllegalArgumentException(
                             e.getMessage()
-                                    + ". Pacing by the latency of appends needs the cluster's admin; with any other token, give --unpaced and a --cap",
+                                    + ". Pacing by the latency of appends needs the cluster's admin or operator; with any other token, give --unpaced and a --cap",
                             e);
         }
     }

@@ -219,7 +219,9 @@ public final class RebuildCommand implements Callable<Integer> {
         List<String> sentences = new ArrayList<>();
         sentences.add("The settings, the defaults for retention and gRPC metadata are those of "
                 + Instant.ofEpochMilli(export.takenMillis()) + ". New streams start at factor " + export.defaultFactor()
-                + ".");
+                + (export.factors().isEmpty()
+                        ? "."
+                        : ", apart from those under the prefixes that `streamlift settings` lists."));
         export.tokens().stream()
                 .filter(token -> !token.revoked())
                 .forEach(token -> sentences.add(

@@ -2,19 +2,21 @@ package io.streamlift.cli.rebuild;
 
 import static io.streamlift.client.BlockingClient.await;
 
+import io.streamlift.backup.Backup;
 import io.streamlift.backup.SettingsBackup;
+import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.SavedSettings;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.Admin;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.rebuild.RegistryExport;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamMetadata;
@@ -65,6 +67,11 @@ public final class RegistryExportCommand implements Callable<Integer> {
         try (Session session = target.connect()) {
             RegistryExport head = headOf(session);
             long streams = ListingFile.EXPORT.write(file, head, entries -> list(session, entries));
+            Backup.report(
+                    session.client().admin(),
+                    new GoodBackup(GoodBackup.Kind.REGISTRY, "", head.takenMillis()),
+                    Part.WHOLE,
+                    output::warn);
             Result result = new Result(
                     streams,
                     head.nodes().size(),
@@ -84,9 +91,7 @@ public final class RegistryExportCommand implements Callable<Integer> {
 
     private static RegistryExport headOf(Session session) {
         Admin admin = session.client().admin();
-        if (await(admin.versions()).cluster() < ClusterVersion.FOURTH) {
-            throw new IllegalStateException("a registry can be exported and rebuilt only after 'cluster finalize'");
-        }
+        session.requireFourthVersion("a registry can be exported and rebuilt");
         long takenMillis = System.currentTimeMillis();
         // Only the cluster's admin is answered, so nothing below is narrowed to a token's prefix.
         var lineage = session.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class);
@@ -106,6 +111,7 @@ public final class RegistryExportCommand implements Callable<Integer> {
                 session.ask(new AdminRequest.GetFeed(), RegistryReply.Feed.class)
                         .setting(),
                 settings.defaults(),
+                settings.factors(),
                 Objects.requireNonNull(settings.tokens()),
                 lineage.restoredPrefixes());
     }

@@ -39,9 +39,12 @@ public final class RunRegistryCommand implements Callable<Integer> {
             description = "For nodes and members. Default: ${DEFAULT-VALUE}.")
     String listen = "127.0.0.1:7300";
 
-    // Gives a supervisor a health check. Off, because it opens one more port, which the cluster does not need. Turn it
+    // Gives a health check and metrics. Off, because it opens one more port, which the cluster does not need. Turn it
     // on where something polls the member. Nothing was measured, and it has no journal entry.
-    @Option(names = "--http", paramLabel = "HOST:PORT", description = "Serve GET /healthz there. Default: nowhere.")
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Serve GET /healthz and /metrics there. Default: nowhere.")
     @Nullable
     String http;
 

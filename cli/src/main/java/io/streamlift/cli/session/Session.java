@@ -42,6 +42,13 @@ public record Session(StreamliftClient client, Changes changes) implements AutoC
         return BlockingClient.await(client.admin().status());
     }
 
+    /** {@code what} begins the sentence with which it fails. Older servers might not be able to read the request. */
+    public void requireFourthVersion(String what) {
+        if (BlockingClient.await(client.admin().versions()).cluster() < ClusterVersion.FOURTH) {
+            throw new IllegalStateException(what + " only after 'cluster finalize'");
+        }
+    }
+
     /** The cluster's id, and those that it had before its registry was rebuilt. */
     public Set<UUID> clusterIds() {
         Set<UUID> ids = new HashSet<>(Set.of(BlockingClient.await(client.view()).cluster()));

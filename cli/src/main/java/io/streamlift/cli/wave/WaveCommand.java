@@ -72,6 +72,16 @@ public final class WaveCommand {
         @Nullable
         String finishIn;
 
+        // Keeps new streams at the factor that they had. Off, since a prefix that has been upgraded should stay so.
+        // Turn it on to
+        // move streams for a while, or where new ones should start small. Nothing was measured. See
+        // journal/default-factors.md.
+        @Option(
+                names = "--existing-only",
+                description =
+                        "Leave the factor of new streams as it is. Otherwise a wave by --prefix alone, or --all, sets it as it ends.")
+        boolean existingOnly;
+
         WaveSpec spec(Cap cap) {
             Selection selection = new Selection(
                     prefix,
@@ -82,12 +92,13 @@ public final class WaveCommand {
                 throw new IllegalArgumentException("select either --all, or by --prefix, --from, --before and --on");
             }
             return new WaveSpec(
-                    selection,
-                    factor,
-                    onto,
-                    cap.bytesPerSecond(),
-                    !unpaced,
-                    finishIn == null ? 0 : Durations.millis("--finish-in", finishIn));
+                            selection,
+                            factor,
+                            onto,
+                            cap.bytesPerSecond(),
+                            !unpaced,
+                            finishIn == null ? 0 : Durations.millis("--finish-in", finishIn))
+                    .withExistingOnly(existingOnly);
         }
     }
 

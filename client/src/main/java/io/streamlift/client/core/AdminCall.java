@@ -39,8 +39,8 @@ final class AdminCall extends NodeCall {
     Request attempt(Link link, long id) {
         Request plain = super.attempt(link, id);
         if (request.unwrapped() instanceof AdminRequest.Sequenced change) {
-            long delegate = request instanceof AdminRequest.Ordered given ? given.delegate() : 0;
-            return new Request.Administer(id, new AdminRequest.Ordered(ticket, change, delegate));
+            long delegate = request.anonymous() instanceof AdminRequest.Ordered given ? given.delegate() : 0;
+            return new Request.Administer(id, request.replacedBy(new AdminRequest.Ordered(ticket, change, delegate)));
         }
         return plain;
     }

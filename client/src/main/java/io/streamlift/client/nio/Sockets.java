@@ -57,7 +57,9 @@ final class Sockets implements Transport {
 
     @Override
     public Channel open(String address, Hello hello, Inbound inbound) {
-        Socket socket = new Socket(this, hello.withToken(token), inbound);
+        // Only a client inside a node has local addresses.
+        Hello greeting = (localAddresses.isEmpty() ? hello : hello.asOwnClient()).withToken(token);
+        Socket socket = new Socket(this, greeting, inbound);
         socket.dial(localAddresses.getOrDefault(address, address));
         return socket;
     }

@@ -102,6 +102,15 @@ final class AdminProxy {
                         new AdminRequest.SetRetentionDefault(
                                 caller.own(set.wanted()), set.action(), set.expectedVersion()));
             }
+            case AdminRequest.SetFactorDefault set -> {
+                caller.require(request);
+                yield askInstead(caller, request, new AdminRequest.SetFactorDefault(caller.own(set.wanted())));
+            }
+            case AdminRequest.ListFactorDefaults _ ->
+                registry.apply(request)
+                        .thenApply(reply -> reply instanceof RegistryReply.FactorDefaults(var all)
+                                ? new RegistryReply.FactorDefaults(caller.narrow(all))
+                                : reply);
             case AdminRequest.ListRetentionDefaults _ ->
                 registry.apply(request)
                         .thenApply(reply ->
@@ -132,8 +141,8 @@ final class AdminProxy {
     /** Under the request's ticket, if it has one. */
     private CompletableFuture<RegistryReply> askInstead(
             Caller caller, AdminRequest request, AdminRequest.Sequenced own) {
-        return registry.apply(
-                request instanceof AdminRequest.Ordered ordered ? caller.own(ordered.ticket(), own) : own);
+        return registry.apply(request.replacedBy(
+                request.anonymous() instanceof AdminRequest.Ordered ordered ? caller.own(ordered.ticket(), own) : own));
     }
 
     /** A wave's prefix never changes, so there is no race between looking and acting. */

@@ -43,6 +43,7 @@ public final class Authenticator {
     private final @Nullable Tls tls;
     private final KnownTokens tokens;
     private final AdminProxy errands;
+    private final AuditQueue audit;
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
 
     /** Null on a node that is not secured, or does not serve yet. */
@@ -58,6 +59,7 @@ public final class Authenticator {
         this.registry = registry;
         tokens = new KnownTokens(registry);
         errands = new AdminProxy(registry);
+        audit = new AuditQueue(registry);
     }
 
     /** The gate of a node that is not secured. */
@@ -81,6 +83,10 @@ public final class Authenticator {
         } catch (IllegalArgumentException notBase64) {
             return "";
         }
+    }
+
+    public AuditQueue audit() {
+        return audit;
     }
 
     public boolean isSecured() {
@@ -221,10 +227,11 @@ public final class Authenticator {
         for (Request request : requests) {
             switch (request) {
                 case Request.SyncTokens sync -> answers.accept(List.of(joined.answer(sync)));
-                case Request.Administer(long id, AdminRequest.RevokeToken revoke) ->
+                case Request.Administer(long id, AdminRequest asked)
+                when asked.anonymous() instanceof AdminRequest.RevokeToken revoke ->
                     caller.revokes(
                             revoke.id(),
-                            registry.apply(revoke)
+                            registry.apply(asked)
                                     .thenCompose(reply -> joined.spread(reply, registry))
                                     .thenAccept(
                                             reply -> answers.accept(List.of(new Response.Administered(id, reply)))));
@@ -247,7 +254,10 @@ public final class Authenticator {
                 // A recovery is for the admin of the whole cluster, which this caller is not.
                 boolean recovers = request instanceof Request.Restore || request instanceof Request.ReadCopy;
                 StreamName stream = request instanceof Request.ForStream about && !recovers ? about.stream() : null;
-                if (stream != null && caller.may(needed, stream)) {
+                // A diagnosis asks each node how far its copy has come.
+                if (stream != null
+                        && (caller.may(needed, stream)
+                                || (request instanceof Request.Inspect && caller.may(Right.OPERATE, stream)))) {
                     allowed.add(
                             request instanceof Request.Subscribe tail
                                     ? tail.restricted(caller.may(Right.APPEND, stream))

@@ -4,6 +4,8 @@ import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.FactorDefault;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.Ticket;
@@ -28,6 +30,8 @@ public final class Caller {
     /** The holder of an operator's or a node's certificate, or anyone at all if the node is not secured. */
     public static final Caller UNLIMITED = new Caller("the operator", List.of(Grant.EVERYTHING));
 
+    private static final String OR_OPERATE = ", and no right to operate there";
+
     private final long tokenId;
     private final String name;
     private final List<Grant> grants;
@@ -38,6 +42,7 @@ public final class Caller {
 
     private final Map<Object, Consumer<Denial>> watchers = new ConcurrentHashMap<>();
     private volatile boolean revoked;
+    private volatile String ending = "has been revoked";
     private volatile CompletableFuture<?> ownRevocation = CompletableFuture.completedFuture(null);
 
     /** Whether the node's {@link TokenLease} has ended. */
@@ -94,36 +99,61 @@ public final class Caller {
         return may(Right.ADMIN, "");
     }
 
+    /** Whether it may operate on every stream, and so on the nodes. The cluster's admin may. */
+    public boolean isClusterOperator() {
+        return may(Right.OPERATE, "");
+    }
+
+    /** Such as {@code token 7 (moderation)}. */
+    public String name() {
+        return name;
+    }
+
     /** The wave as this caller's, so that the registry counts it against the caller's share. */
     public WaveSpec own(WaveSpec wave) {
-        return wave.withDelegate(isClusterAdmin() ? 0 : tokenId);
+        return wave.withDelegate(isClusterOperator() ? 0 : tokenId);
     }
 
     /** Likewise. */
     public RetentionDefault own(RetentionDefault wanted) {
-        return wanted.withDelegate(isClusterAdmin() ? 0 : tokenId);
+        return wanted.withDelegate(isClusterOperator() ? 0 : tokenId);
+    }
+
+    /** Likewise. */
+    public FactorDefault own(FactorDefault wanted) {
+        return wanted.withDelegate(isClusterOperator() ? 0 : tokenId);
     }
 
     /** Likewise, so that the change passes no other caller's ticket. */
     public AdminRequest.Ordered own(Ticket ticket, AdminRequest.Sequenced change) {
-        return new AdminRequest.Ordered(ticket, change, isClusterAdmin() ? 0 : tokenId);
+        return new AdminRequest.Ordered(ticket, change, isClusterOperator() ? 0 : tokenId);
     }
 
-    /** Leaves out those that it may not change. */
+    /** Leaves out those of prefixes on which it may not operate. */
+    public List<FactorDefault> narrow(List<FactorDefault> all) {
+        return all.stream().filter(each -> may(Right.OPERATE, each.prefix())).toList();
+    }
+
+    /** Any token may know of a backup of everything, which names no stream. */
+    public boolean mayKnowOf(GoodBackup backup) {
+        return backup.prefix().isEmpty() || may(Right.READ, backup.prefix()) || may(Right.OPERATE, backup.prefix());
+    }
+
+    /** Leaves out those of prefixes on which it may not operate. */
     public RegistryReply.RetentionDefaults narrow(RegistryReply.RetentionDefaults all) {
         return new RegistryReply.RetentionDefaults(
                 all.version(),
                 all.defaults().stream()
-                        .filter(each -> may(Right.ADMIN, each.prefix()))
+                        .filter(each -> may(Right.OPERATE, each.prefix()))
                         .toList(),
                 all.rollouts().stream()
-                        .filter(each -> may(Right.ADMIN, each.prefix()))
+                        .filter(each -> may(Right.OPERATE, each.prefix()))
                         .toList(),
                 all.conflict());
     }
 
     public boolean mayAdminister(WaveStatus wave) {
-        return may(Right.ADMIN, wave.spec().selection().prefix());
+        return may(Right.OPERATE, wave.spec().selection().prefix());
     }
 
     /** Throws {@link Denial} unless it {@link #may}. So do the other methods of this name. */
@@ -137,9 +167,13 @@ public final class Caller {
         require(Right.ADMIN, "");
     }
 
+    public void requireClusterOperator() {
+        require(Right.OPERATE, "");
+    }
+
     public void require(WaveStatus wave) {
         if (!mayAdminister(wave)) {
-            throw denial("has no admin right on the streams of wave " + wave.id());
+            throw denial("has no admin right on the streams of wave " + wave.id() + OR_OPERATE);
         }
     }
 
@@ -158,7 +192,7 @@ public final class Caller {
                     AdminRequest.GetVersions _
             when !revoked -> {}
             case AdminRequest.Describe(StreamName stream) -> {
-                if (!may(Right.APPEND, stream)) {
+                if (!may(Right.APPEND, stream) && !may(Right.OPERATE, stream)) {
                     require(Right.READ, stream.toString());
                 }
             }
@@ -175,11 +209,31 @@ public final class Caller {
             case AdminRequest.GetBackupFacts(var streams) ->
                 streams.forEach(stream -> require(Right.READ, stream.toString()));
             case AdminRequest.StartWave start ->
-                require(Right.ADMIN, start.spec().selection().prefix());
+                require(Right.OPERATE, start.spec().selection().prefix());
             case AdminRequest.DryRun run ->
-                require(Right.ADMIN, run.spec().selection().prefix());
+                require(Right.OPERATE, run.spec().selection().prefix());
             case AdminRequest.Explain explain ->
-                explain.streams().forEach(stream -> require(Right.ADMIN, stream.toString()));
+                explain.streams().forEach(stream -> require(Right.OPERATE, stream.toString()));
+            case AdminRequest.SetFactorDefault set ->
+                require(Right.OPERATE, set.wanted().prefix());
+            case AdminRequest.ReportBackup report ->
+                require(
+                        report.backup().kind() == GoodBackup.Kind.STREAMS ? Right.READ : Right.ADMIN,
+                        report.backup().prefix());
+            case AdminRequest.GetActivity _,
+                    AdminRequest.CountPastMoves _,
+                    AdminRequest.ListStreams _,
+                    AdminRequest.ListStreamsOn _,
+                    AdminRequest.ListAudit _,
+                    AdminRequest.ListBackups _,
+                    AdminRequest.ProbePeers _,
+                    AdminRequest.CheckRestart _,
+                    AdminRequest.SetMaintenance _,
+                    AdminRequest.Drain _,
+                    AdminRequest.Undrain _,
+                    AdminRequest.Rebalance _,
+                    AdminRequest.SetDefaultFactor _,
+                    AdminRequest.SetGracePeriod _ -> requireClusterOperator();
             default -> requireClusterAdmin();
         }
     }
@@ -211,18 +265,26 @@ public final class Caller {
     }
 
     private Denial revocation() {
-        return new Denial(Denial.Kind.UNIDENTIFIED, name + " has been revoked");
+        return new Denial(Denial.Kind.UNIDENTIFIED, name + " " + ending);
     }
 
     Denial lacks(Right right, String stream) {
+        String where = stream.isEmpty() ? "the whole cluster" : "'" + stream + "'";
+        if (right == Right.OPERATE) {
+            return denial("has no admin right on " + where + OR_OPERATE);
+        }
         if (right != Right.READ && FeedSetting.isForNodes(utf8(stream))) {
             return denial("may not change '" + stream + "', since no token may write the feed");
         }
         if (right != Right.READ && stream.endsWith("$$")) {
             return denial("has no admin right on the stream whose metadata is kept in '" + stream + "'");
         }
-        return denial("has no " + right.name().toLowerCase(Locale.ROOT) + " right on "
-                + (stream.isEmpty() ? "the whole cluster" : "'" + stream + "'"));
+        return denial("has no " + right.name().toLowerCase(Locale.ROOT) + " right on " + where);
+    }
+
+    void expire() {
+        ending = "has expired";
+        revoke();
     }
 
     void revoke() {
@@ -239,11 +301,14 @@ public final class Caller {
     }
 
     private boolean may(Right right, byte[] stream) {
-        if (right != Right.READ && FeedSetting.isForNodes(stream)) {
+        if (right == Right.READ || right == Right.OPERATE) {
+            return holds(right, stream);
+        }
+        if (FeedSetting.isForNodes(stream)) {
             return equals(UNLIMITED);
         }
         int end = stream.length;
-        if (right != Right.READ && end >= 2 && stream[end - 1] == '$' && stream[end - 2] == '$') {
+        if (end >= 2 && stream[end - 1] == '$' && stream[end - 2] == '$') {
             // It holds the metadata of the stream before the mark, which says what that stream keeps.
             return holds(Right.ADMIN, Arrays.copyOf(stream, end - 2));
         }

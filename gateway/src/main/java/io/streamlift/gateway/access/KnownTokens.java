@@ -8,6 +8,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,10 +46,14 @@ final class KnownTokens {
 
     private static final long UNANNOUNCED = -1;
 
-    private record Entry(String digest, Caller caller) {}
+    private record Entry(TokenInfo token, Caller caller) {}
 
-    /** {@code byId} is without the revoked. */
-    private record Table(long version, Map<Long, Entry> byId, List<TokenInfo> all) {}
+    /** {@code byId} is without those that are revoked or had expired when it was made. */
+    private record Table(long version, Map<Long, Entry> byId, List<TokenInfo> all) {
+        boolean isCurrentAt(long wallMillis) {
+            return all.stream().allMatch(token -> isValid(token, wallMillis) == byId.containsKey(token.id()));
+        }
+    }
 
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
     private volatile Table table = new Table(0, Map.of(), List.of());
@@ -143,12 +148,15 @@ final class KnownTokens {
         return leaseAgeMillis() < TokenLease.MILLIS;
     }
 
-    /** Notices pauses, and the end of the lease. */
+    /** Notices pauses, expiries, and the end of the lease. */
     synchronized void tick(int self, LeaseVoters members) {
         var _ = catchUp();
         markAwake();
         see(self, members);
         reviewLease();
+        if (!table.isCurrentAt(wallMillis.getAsLong())) {
+            install(table.version(), table.all());
+        }
     }
 
     /**
@@ -263,7 +271,7 @@ final class KnownTokens {
         return wallMillis.getAsLong() - awakeWallMillis;
     }
 
-    /** Rises whenever a token that this node knew is found to be revoked. */
+    /** Rises whenever a token that this node knew is found to be revoked, or expires. */
     long revocations() {
         return revocations.get();
     }
@@ -276,11 +284,23 @@ final class KnownTokens {
     private Caller lookUp(Token token, boolean current) {
         Table known = table;
         Entry entry = known.byId().get(token.id());
-        if (entry != null && token.secret().matches(entry.digest())) {
+        long timeOfDay = wallMillis.getAsLong();
+        if (entry != null
+                && token.secret().matches(entry.token().digest())
+                && !entry.token().hasExpiredAt(timeOfDay)) {
             if (!isLeased() && !isLeasedAfterAll()) {
                 throw Denial.unleased();
             }
             return entry.caller();
+        }
+        for (TokenInfo other : known.all()) {
+            if (other.id() == token.id()
+                    && other.hasExpiredAt(timeOfDay)
+                    && token.secret().matches(other.digest())) {
+                throw new Denial(
+                        Denial.Kind.UNIDENTIFIED,
+                        "the token expired at " + Instant.ofEpochMilli(other.expiresMillis()));
+            }
         }
         throw current || token.id() <= known.version()
                 ? new Denial(Denial.Kind.UNIDENTIFIED, "the token is wrong, or has been revoked")
@@ -320,23 +340,37 @@ final class KnownTokens {
     }
 
     private void adopt(RegistryReply.Tokens newer) {
-        if (newer.version() <= table.version()) {
-            return;
+        if (newer.version() > table.version()) {
+            install(newer.version(), newer.tokens());
         }
+    }
+
+    /** A token that seemed to have expired only while the clock was wrong gets a new caller. */
+    private void install(long version, List<TokenInfo> all) {
+        long timeOfDay = wallMillis.getAsLong();
         Map<Long, Entry> left = new HashMap<>(table.byId());
         Map<Long, Entry> byId = new HashMap<>();
-        for (TokenInfo token : newer.tokens()) {
-            if (!token.revoked()) {
+        for (TokenInfo token : all) {
+            if (isValid(token, timeOfDay)) {
                 Entry kept = left.remove(token.id());
                 String name = "token " + token.id() + " (" + token.name() + ")";
-                Entry entry =
-                        kept != null ? kept : new Entry(token.digest(), new Caller(token.id(), name, token.grants()));
+                Entry entry = kept != null ? kept : new Entry(token, new Caller(token.id(), name, token.grants()));
                 entry.caller().quota().limitTo(token.limits());
                 byId.put(token.id(), entry);
             }
         }
         revocations.addAndGet(left.size());
-        table = new Table(newer.version(), byId, newer.tokens());
-        left.values().forEach(entry -> entry.caller().revoke());
+        table = new Table(version, byId, all);
+        for (Entry ended : left.values()) {
+            if (ended.token().hasExpiredAt(timeOfDay)) {
+                ended.caller().expire();
+            } else {
+                ended.caller().revoke();
+            }
+        }
+    }
+
+    private static boolean isValid(TokenInfo token, long wallMillis) {
+        return !token.revoked() && !token.hasExpiredAt(wallMillis);
     }
 }

@@ -43,6 +43,9 @@ public final class RecoveryCheck {
         if (request instanceof AdminRequest.GetAgeClock(var question)) {
             return question;
         }
+        if (request instanceof AdminRequest.Attributed(var actor, AdminRequest.Recover recovery)) {
+            return complete(recovery, agedVersion).by(actor);
+        }
         return request instanceof AdminRequest.Recover recovery ? complete(recovery, agedVersion) : request;
     }
 

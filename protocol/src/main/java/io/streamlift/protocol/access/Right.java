@@ -9,5 +9,7 @@ public enum Right {
     /** All the others, and waves, deleting and retention. On the empty prefix, everything that an operator can do. */
     ADMIN,
     /** Erasing single events, which lets it neither read nor append. It needs the fourth cluster version. */
-    ERASE
+    ERASE,
+    /** Watching and controlling waves, and diagnosing streams, but nothing that shows or deletes an event. It needs the fourth cluster version. */
+    OPERATE
 }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param id the version of the table of tokens that first held it, in the cluster that made it; never reused
  * @param name for people; several tokens may share one
  * @param digest see {@link Secret#digest}
+ * @param expiresMillis the time of day from which nodes refuse it, or {@link #NEVER}
  */
 public record TokenInfo(
         long id,
@@ -18,14 +19,20 @@ public record TokenInfo(
         String digest,
         long createdMillis,
         boolean revoked,
-        TokenLimits limits) {
+        TokenLimits limits,
+        long expiresMillis) {
+    public static final long NEVER = 0;
+
     private static final int REVOKED = 1;
 
     /** In the byte that says whether it is revoked. No token has limits before cluster version 4. */
     private static final int HAS_LIMITS = 2;
 
+    /** Likewise. */
+    private static final int EXPIRES = 4;
+
     public TokenInfo(long id, String name, List<Grant> grants, String digest, long createdMillis, boolean revoked) {
-        this(id, name, grants, digest, createdMillis, revoked, TokenLimits.NONE);
+        this(id, name, grants, digest, createdMillis, revoked, TokenLimits.NONE, NEVER);
     }
 
     public static TokenInfo read(WireReader in) {
@@ -36,7 +43,8 @@ public record TokenInfo(
         long createdMillis = in.fixed64();
         int flags = in.u8();
         TokenLimits limits = (flags & HAS_LIMITS) == 0 ? TokenLimits.NONE : TokenLimits.read(in);
-        return new TokenInfo(id, name, grants, digest, createdMillis, (flags & REVOKED) != 0, limits);
+        long expiresMillis = (flags & EXPIRES) == 0 ? NEVER : in.fixed64();
+        return new TokenInfo(id, name, grants, digest, createdMillis, (flags & REVOKED) != 0, limits, expiresMillis);
     }
 
     public void write(WireWriter out) {
@@ -46,18 +54,29 @@ public record TokenInfo(
         out.list(grants, Grant::write);
         out.string(digest);
         out.fixed64(createdMillis);
-        out.u8((revoked ? REVOKED : 0) | (hasLimits ? HAS_LIMITS : 0));
+        out.u8((revoked ? REVOKED : 0) | (hasLimits ? HAS_LIMITS : 0) | (expiresMillis != NEVER ? EXPIRES : 0));
         if (hasLimits) {
             limits.write(out);
+        }
+        if (expiresMillis != NEVER) {
+            out.fixed64(expiresMillis);
         }
     }
 
     /** A revoked token has no limits. */
     public TokenInfo asRevoked() {
-        return new TokenInfo(id, name, grants, digest, createdMillis, true);
+        return new TokenInfo(id, name, grants, digest, createdMillis, true, TokenLimits.NONE, expiresMillis);
     }
 
     public TokenInfo with(TokenLimits other) {
-        return new TokenInfo(id, name, grants, digest, createdMillis, revoked, other);
+        return new TokenInfo(id, name, grants, digest, createdMillis, revoked, other, expiresMillis);
+    }
+
+    public TokenInfo expiringAt(long wallMillis) {
+        return new TokenInfo(id, name, grants, digest, createdMillis, revoked, limits, wallMillis);
+    }
+
+    public boolean hasExpiredAt(long wallMillis) {
+        return expiresMillis != NEVER && wallMillis >= expiresMillis;
     }
 }

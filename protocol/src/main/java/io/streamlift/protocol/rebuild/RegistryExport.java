@@ -3,6 +3,7 @@ package io.streamlift.protocol.rebuild;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
@@ -28,6 +29,7 @@ public record RegistryExport(
         long graceMillis,
         FeedSetting feed,
         List<RetentionDefault> defaults,
+        List<FactorDefault> factors,
         List<TokenInfo> tokens,
         List<String> restoredPrefixes) {
     /** {@code position} is how far the registry had seen its journal come. */
@@ -77,6 +79,7 @@ public record RegistryExport(
                 in.varlong(),
                 FeedSetting.read(in),
                 in.list(RetentionDefault::read),
+                in.list(FactorDefault::read),
                 in.list(TokenInfo::read),
                 in.list(WireReader::string));
     }
@@ -90,6 +93,7 @@ public record RegistryExport(
         out.varint(graceMillis);
         feed.write(out);
         out.list(defaults, RetentionDefault::write);
+        out.list(factors, FactorDefault::write);
         out.list(tokens, TokenInfo::write);
         out.list(restoredPrefixes, (prefix, to) -> to.string(prefix));
     }

@@ -33,10 +33,58 @@ public sealed interface AdminRequest extends RegistryRequest {
         }
     }
 
+    /**
+     * A change that {@link #isAudited}, with who asked for it. The node that admits the caller adds this, and believes it only of another node.
+     * Needs the fourth cluster version.
+     */
+    record Attributed(Actor actor, AdminRequest request) implements AdminRequest {}
+
+    /** The request without its {@link Attributed}, if it has one. */
+    default AdminRequest anonymous() {
+        return this instanceof Attributed attributed ? attributed.request() : this;
+    }
+
+    /** The other request, from whoever this one is from. */
+    default AdminRequest replacedBy(AdminRequest other) {
+        return this instanceof Attributed attributed ? new Attributed(attributed.actor(), other) : other;
+    }
+
     /** What is being asked for, whatever it is wrapped in. */
     default AdminRequest unwrapped() {
-        return this instanceof Ordered ordered ? ordered.change() : this;
+        return anonymous() instanceof Ordered ordered ? ordered.change() : anonymous();
     }
+
+    /** Whether it is a change that the audit trail records. */
+    default boolean isAudited() {
+        AdminRequest change = unwrapped();
+        return change instanceof Sequenced
+                || change instanceof CreateToken
+                || change instanceof RestoreToken
+                || change instanceof RevokeToken
+                || change instanceof ConfirmStopped
+                || change instanceof Recover
+                || change instanceof ConfirmReset
+                || change instanceof MarkRestored
+                || change instanceof MarkSalvage
+                || change instanceof UnmarkRestored
+                || (change instanceof Rebuild rebuild && rebuild.step() instanceof RebuildStep.Open);
+    }
+
+    /**
+     * Answered {@code Audit}. Needs the fourth cluster version.
+     *
+     * @param after the number of the last entry that the caller has, or {@link #LATEST} for the newest entries
+     */
+    record ListAudit(long after, int limit) implements AdminRequest {
+        public static final long LATEST = -1;
+        public static final int MAX_LIMIT = 1_000;
+    }
+
+    /** Says that one of so many parts of a backup has ended well. Answered {@code Done}. Needs the fourth cluster version. */
+    record ReportBackup(GoodBackup backup, int part, int parts) implements AdminRequest {}
+
+    /** Answered {@code Backups}. Needs the fourth cluster version. */
+    record ListBackups() implements AdminRequest {}
 
     /** Answered {@code Records} with the stream's current record. */
     record Describe(StreamName stream) implements AdminRequest {}
@@ -66,8 +114,14 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Recent}, for that long a time, or as much of it as the registry remembers. */
     record GetActivity(int seconds) implements AdminRequest {}
 
-    /** Sets the factor of streams created from now on. Answered {@code Done}. */
+    /** Sets the factor of streams created from now on, unless a prefix has its own. Answered {@code Done}. */
     record SetDefaultFactor(int factor) implements Sequenced {}
+
+    /** Sets or removes the factor of streams created under a prefix from now on. Answered {@code Done}. Needs the fourth cluster version. */
+    record SetFactorDefault(FactorDefault wanted) implements Sequenced {}
+
+    /** Answered {@code FactorDefaults}. Needs the fourth cluster version. */
+    record ListFactorDefaults() implements AdminRequest {}
 
     /**
      * Sets or removes the limits of the streams that are created under a prefix from now on. Answered {@code RetentionDefaults}, with no list.
@@ -352,8 +406,13 @@ public sealed interface AdminRequest extends RegistryRequest {
      * Answered {@code Tokens} with the new one alone. A repeat of the digest gets the token that it made.
      *
      * @param digest of a secret that only the sender knows
+     * @param lifetimeMillis how long from now it expires, or 0 for never. Any other value needs cluster version 4
      */
-    record CreateToken(String name, List<Grant> grants, String digest) implements AdminRequest {}
+    record CreateToken(String name, List<Grant> grants, String digest, long lifetimeMillis) implements AdminRequest {
+        public CreateToken(String name, List<Grant> grants, String digest) {
+            this(name, grants, digest, 0);
+        }
+    }
 
     /**
      * Adds another cluster's token under its own id, which its holder's text has. It needs cluster version 4. Answered {@code Tokens} with
@@ -400,6 +459,9 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || this instanceof GetVersions
                 || this instanceof ListCertificates
                 || this instanceof ListRetentionDefaults
+                || this instanceof ListFactorDefaults
+                || this instanceof ListAudit
+                || this instanceof ListBackups
                 || this instanceof ListTokens;
     }
 

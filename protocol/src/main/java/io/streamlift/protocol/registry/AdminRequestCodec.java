@@ -96,6 +96,8 @@ final class AdminRequestCodec {
         addWaves(codec);
         addStreams(codec);
         addTokens(codec);
+        addFactorDefaults(codec);
+        addBackups(codec);
     }
 
     private static void addCluster(Union<RegistryRequest> codec) {
@@ -308,15 +310,52 @@ final class AdminRequestCodec {
                 (find, out) -> out.list(find.streams(), StreamName::write));
     }
 
+    private static void addFactorDefaults(Union<RegistryRequest> codec) {
+        codec.add(
+                114,
+                AdminRequest.SetFactorDefault.class,
+                in -> new AdminRequest.SetFactorDefault(FactorDefault.read(in)),
+                (set, out) -> set.wanted().write(out));
+        codec.add(
+                115,
+                AdminRequest.ListFactorDefaults.class,
+                in -> new AdminRequest.ListFactorDefaults(),
+                (list, out) -> {});
+    }
+
+    private static void addBackups(Union<RegistryRequest> codec) {
+        codec.add(
+                122,
+                AdminRequest.ReportBackup.class,
+                in -> new AdminRequest.ReportBackup(GoodBackup.read(in), in.fixed32(), in.fixed32()),
+                (report, out) -> {
+                    report.backup().write(out);
+                    out.fixed32(report.part());
+                    out.fixed32(report.parts());
+                });
+        codec.add(123, AdminRequest.ListBackups.class, in -> new AdminRequest.ListBackups(), (list, out) -> {});
+    }
+
+    private static void writeToken(CreateToken create, WireWriter out) {
+        out.string(create.name());
+        out.list(create.grants(), Grant::write);
+        out.string(create.digest());
+    }
+
     private static void addTokens(Union<RegistryRequest> codec) {
         codec.add(
                 96,
                 CreateToken.class,
                 in -> new CreateToken(in.string(), in.list(Grant::read), in.string()),
+                AdminRequestCodec::writeToken);
+        codec.addLater(
+                119,
+                CreateToken.class,
+                create -> create.lifetimeMillis() != 0,
+                in -> new CreateToken(in.string(), in.list(Grant::read), in.string(), in.fixed64()),
                 (create, out) -> {
-                    out.string(create.name());
-                    out.list(create.grants(), Grant::write);
-                    out.string(create.digest());
+                    writeToken(create, out);
+                    out.fixed64(create.lifetimeMillis());
                 });
         codec.add(
                 97, RevokeToken.class, in -> new RevokeToken(in.fixed64()), (revoke, out) -> out.fixed64(revoke.id()));

@@ -73,6 +73,11 @@ final class RebuildCodec {
                 in -> new RebuildStep.Default(RetentionDefault.read(in)),
                 (step, out) -> step.limits().write(out));
         codec.add(
+                9,
+                RebuildStep.Factor.class,
+                in -> new RebuildStep.Factor(FactorDefault.read(in)),
+                (step, out) -> step.factor().write(out));
+        codec.add(
                 6,
                 RebuildStep.Token.class,
                 in -> new RebuildStep.Token(TokenInfo.read(in)),

@@ -27,6 +27,8 @@ public sealed interface RebuildStep {
 
     record Default(RetentionDefault limits) implements RebuildStep {}
 
+    record Factor(FactorDefault factor) implements RebuildStep {}
+
     record Token(TokenInfo token) implements RebuildStep {}
 
     /** New streams under the prefix get a cut at 0, until the operator confirms that subscribers were reset. */

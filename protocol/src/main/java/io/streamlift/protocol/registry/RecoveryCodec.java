@@ -29,6 +29,22 @@ final class RecoveryCodec {
                     writeChecked(checked, out);
                     out.fixed32(checked.endBoot());
                 });
+        codec.addLater(
+                124,
+                CheckedRecovery.class,
+                checked -> !checked.actor().equals(Actor.DIRECT),
+                in -> new CheckedRecovery(
+                        AdminRequestCodec.readRecover(in),
+                        in.varlong(),
+                        in.varlong(),
+                        in.varlong(),
+                        in.fixed32(),
+                        Actor.read(in)),
+                (checked, out) -> {
+                    writeChecked(checked, out);
+                    out.fixed32(checked.endBoot());
+                    checked.actor().write(out);
+                });
         codec.add(
                 161,
                 GetRecoveryWait.class,

@@ -6,14 +6,11 @@ import io.streamlift.protocol.wire.WireWriter;
 
 /** The bytes of the registry's requests and replies. Reading throws only {@link MalformedException}. */
 public final class RegistryCodec {
-    private static final Union<RegistryRequest> REQUESTS = new Union<>();
+    private static final Union<RegistryRequest> REQUESTS = unattributed();
     private static final Union<RegistryReply> REPLIES = ReplyCodec.create();
 
     static {
-        NodeRequestCodec.addTo(REQUESTS);
-        RecoveryCodec.addTo(REQUESTS);
-        RebuildCodec.addTo(REQUESTS);
-        AdminRequestCodec.addTo(REQUESTS);
+        AuditCodec.addTo(REQUESTS, unattributed());
     }
 
     private RegistryCodec() {}
@@ -40,5 +37,14 @@ public final class RegistryCodec {
 
     public static RegistryReply readReply(WireReader in) {
         return REPLIES.read(in);
+    }
+
+    private static Union<RegistryRequest> unattributed() {
+        Union<RegistryRequest> codec = new Union<>();
+        NodeRequestCodec.addTo(codec);
+        RecoveryCodec.addTo(codec);
+        RebuildCodec.addTo(codec);
+        AdminRequestCodec.addTo(codec);
+        return codec;
     }
 }

@@ -84,6 +84,16 @@ public final class RequestLimits {
             atMost(beat.activity().appends().size(), Latencies.BUCKETS, "latency buckets in a heartbeat");
         } else if (request instanceof AdminRequest.Ordered ordered) {
             checkFields(ordered.change());
+        } else if (request instanceof AdminRequest.Attributed attributed) {
+            checkActor(attributed.actor());
+            checkFields(attributed.request());
+        } else if (request instanceof NodeRequest.AddAuditNotes add) {
+            atMost(add.notes().size(), NodeRequest.AddAuditNotes.MAX_NOTES, "notes for the audit trail at a time");
+            add.notes().forEach(note -> checkActor(note.actor()));
+        } else if (request instanceof AdminRequest.SetFactorDefault set) {
+            checkPrefix(set.wanted().prefix());
+        } else if (request instanceof AdminRequest.ReportBackup report) {
+            checkPrefix(report.backup().prefix());
         } else if (request instanceof AdminRequest.StartWave start) {
             checkWave(start.spec());
         } else if (request instanceof AdminRequest.DryRun run) {
@@ -105,6 +115,7 @@ public final class RequestLimits {
         } else if (request instanceof AdminRequest.Recover recover) {
             checkLabel(recover.node());
         } else if (request instanceof NodeRequest.CheckedRecovery checked) {
+            checkActor(checked.actor());
             checkFields(checked.recovery());
         } else if (request instanceof AdminRequest.AddMember member) {
             checkLabel(member.name());
@@ -134,6 +145,11 @@ public final class RequestLimits {
                     restore.token().grants(),
                     restore.token().digest());
         }
+    }
+
+    private static void checkActor(Actor actor) {
+        checkLabel(actor.name());
+        checkLabel(actor.address());
     }
 
     private static void checkToken(String name, List<Grant> grants, String digest) {

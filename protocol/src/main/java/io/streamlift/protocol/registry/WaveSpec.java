@@ -13,6 +13,7 @@ import java.util.List;
  * @param paced false to copy with no regard for foreground latency
  * @param finishInMillis how long after its start it should end, even if appends notice that, or 0 to leave it to the pacing
  * @param delegate the id of the token that started it, or 0 if that was an admin of the whole cluster. A node sets it
+ * @param existingOnly whether it leaves the factor of new streams as it is. See {@link #setsDefault}
  */
 public record WaveSpec(
         Selection selection,
@@ -21,10 +22,12 @@ public record WaveSpec(
         long capBytesPerSecond,
         boolean paced,
         long finishInMillis,
-        long delegate) {
+        long delegate,
+        boolean existingOnly) {
     private static final int PACED = 1;
     private static final int HAS_DEADLINE = 2;
     private static final int HAS_DELEGATE = 4;
+    private static final int EXISTING_ONLY = 8;
 
     public WaveSpec(
             Selection selection,
@@ -33,7 +36,7 @@ public record WaveSpec(
             long capBytesPerSecond,
             boolean paced,
             long finishInMillis) {
-        this(selection, factor, onto, capBytesPerSecond, paced, finishInMillis, 0);
+        this(selection, factor, onto, capBytesPerSecond, paced, finishInMillis, 0, false);
     }
 
     public WaveSpec(Selection selection, int factor, List<String> onto, long capBytesPerSecond, boolean paced) {
@@ -46,19 +49,37 @@ public record WaveSpec(
     }
 
     public WaveSpec withOnto(List<String> nodes) {
-        return new WaveSpec(selection, factor, List.copyOf(nodes), capBytesPerSecond, paced, finishInMillis, delegate);
+        return new WaveSpec(
+                selection,
+                factor,
+                List.copyOf(nodes),
+                capBytesPerSecond,
+                paced,
+                finishInMillis,
+                delegate,
+                existingOnly);
     }
 
     public WaveSpec withCap(long bytesPerSecond) {
-        return new WaveSpec(selection, factor, onto, bytesPerSecond, paced, finishInMillis, delegate);
+        return new WaveSpec(selection, factor, onto, bytesPerSecond, paced, finishInMillis, delegate, existingOnly);
     }
 
     public WaveSpec withFinishIn(long millis) {
-        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, millis, delegate);
+        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, millis, delegate, existingOnly);
     }
 
     public WaveSpec withDelegate(long token) {
-        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, finishInMillis, token);
+        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, finishInMillis, token, existingOnly);
+    }
+
+    public WaveSpec withExistingOnly(boolean leavesNewStreams) {
+        return new WaveSpec(
+                selection, factor, onto, capBytesPerSecond, paced, finishInMillis, delegate, leavesNewStreams);
+    }
+
+    /** Whether new streams under its prefix start at its factor once it has run to its end. It must select by a prefix alone, or select all. */
+    public boolean setsDefault() {
+        return !existingOnly && factor != 0 && selection.equals(Selection.ofPrefix(selection.prefix()));
     }
 
     public boolean isDelegated() {
@@ -79,7 +100,8 @@ public record WaveSpec(
                 cap,
                 (flags & PACED) != 0,
                 (flags & HAS_DEADLINE) != 0 ? in.fixed64() : 0,
-                (flags & HAS_DELEGATE) != 0 ? in.fixed64() : 0);
+                (flags & HAS_DELEGATE) != 0 ? in.fixed64() : 0,
+                (flags & EXISTING_ONLY) != 0);
     }
 
     public void write(WireWriter out) {
@@ -87,7 +109,10 @@ public record WaveSpec(
         out.fixed32(factor);
         out.list(onto, (name, to) -> to.string(name));
         out.fixed64(capBytesPerSecond);
-        out.u8((paced ? PACED : 0) | (finishInMillis != 0 ? HAS_DEADLINE : 0) | (isDelegated() ? HAS_DELEGATE : 0));
+        out.u8((paced ? PACED : 0)
+                | (finishInMillis != 0 ? HAS_DEADLINE : 0)
+                | (isDelegated() ? HAS_DELEGATE : 0)
+                | (existingOnly ? EXISTING_ONLY : 0));
         if (finishInMillis != 0) {
             out.fixed64(finishInMillis);
         }

@@ -9,7 +9,7 @@ import java.util.UUID;
  * that refuses reads no further.
  *
  * @param cluster the cluster the caller belongs to, or {@link #ANY_CLUSTER} if it has not learned that yet
- * @param from the caller's node id, or 0 if it is no node
+ * @param from the caller's node id, or 0 if it is no node. A node's own client says {@link #OWN_CLIENT}
  * @param to the node id it expects at this address, or 0 for any
  * @param token a client's, or empty
  * @param relayTo empty, or the address of the node or registry member that this greeting is meant for. The node that receives it then
@@ -22,6 +22,9 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
     public static final int SERVER_VERSION = 9;
 
     public static final UUID ANY_CLUSTER = new UUID(0, 0);
+
+    /** As {@code from} of a client: it serves a node's HTTP and gRPC callers, and that node tells the audit trail who they are. */
+    public static final int OWN_CLIENT = 1;
 
     /** The largest frame to accept before the handshake is done. */
     public static final int MAX_BYTES = 1024;
@@ -136,6 +139,10 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
 
     public Hello withToken(String text) {
         return new Hello(version, role, cluster, from, to, text, relayTo);
+    }
+
+    public Hello asOwnClient() {
+        return new Hello(version, role, cluster, OWN_CLIENT, to, token, relayTo);
     }
 
     public Hello withRelayTo(String address) {

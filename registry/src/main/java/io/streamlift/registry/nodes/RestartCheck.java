@@ -1,6 +1,7 @@
 package io.streamlift.registry.nodes;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.RegistryReply.Probe;
 import io.streamlift.protocol.registry.RegistryReply.RestartSafety;
@@ -117,9 +118,10 @@ public final class RestartCheck {
         if (self.draining || self.isRetired()) {
             return "";
         }
-        if (tables.globals.defaultFactor < 3) {
-            return " New streams start at factor " + tables.globals.defaultFactor + ", and some will need the disk of '"
-                    + self.name() + "'; drain it, or raise the default factor.";
+        FactorDefault lowest = tables.factorDefaults.lowest();
+        if (lowest.factor() < 3) {
+            return " New streams" + lowest.scope() + " start at factor " + lowest.factor()
+                    + ", and some will need the disk of '" + self.name() + "'; drain it, or raise the default factor.";
         }
         Zones zones = new Zones(nodes, waves);
         long crowded = tables.census.sum(shape -> isUnreplicated(shape) && zones.maySpreadTo(shape, node));

@@ -56,6 +56,7 @@ final class LiveState {
     private @Nullable Open open;
     private volatile @Nullable UUID cluster;
     private volatile int clusterVersion;
+    private volatile long streams;
     private volatile StateDigest digest = StateDigest.NONE;
     private volatile @Nullable LeaderEpochs history;
 
@@ -68,6 +69,7 @@ final class LiveState {
                 open = new Open(store, behind, new Registry(behind));
                 cluster = open.registry().cluster();
                 clusterVersion = open.registry().clusterVersion();
+                streams = open.registry().streams();
                 digest = open.registry().digest();
                 history = open.registry().history();
             } catch (RuntimeException e) {
@@ -103,6 +105,11 @@ final class LiveState {
         return clusterVersion;
     }
 
+    /** As of the last tick. Never waits. */
+    long streams() {
+        return streams;
+    }
+
     /** Never waits. */
     StateDigest digest() {
         return digest;
@@ -120,6 +127,9 @@ final class LiveState {
                             position > registry.position() ? registry.apply(position, command, rows) : List.of();
                     cluster = registry.cluster();
                     clusterVersion = registry.clusterVersion();
+                    if (command.requests().isEmpty()) {
+                        streams = registry.streams();
+                    }
                     digest = registry.digest();
                     return replies;
                 })

@@ -227,6 +227,10 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     /** Rises several times a second while there is a leader with a majority, since it commits ticks. */
+    public long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
     public long appliedIndex() {
         return division.getInfo().getLastAppliedIndex();
     }

@@ -110,6 +110,18 @@ public final class ReplicatedRegistry implements AutoCloseable {
         return state.clusterVersion();
     }
 
+    /** Never waits. */
+    public MemberFigures figures() {
+        return new MemberFigures(
+                raft.isLeader(),
+                raft.term(),
+                raft.appliedIndex(),
+                raft.nextIndex(),
+                state.streams(),
+                state.clusterVersion(),
+                proposer.figures());
+    }
+
     public List<String> invitedMembers() {
         return state.read(Registry::invitedMembers).orElse(List.of());
     }

@@ -157,6 +157,7 @@ public final class RebuildPlan {
     private static void sendSettings(RegistryExport head, Sender sender) {
         sender.send(new RebuildStep.Settings(head.defaultFactor(), head.graceMillis()));
         head.defaults().forEach(limits -> sender.send(new RebuildStep.Default(limits)));
+        head.factors().forEach(factor -> sender.send(new RebuildStep.Factor(factor)));
         head.tokens().forEach(token -> sender.send(new RebuildStep.Token(token)));
         head.restoredPrefixes().forEach(prefix -> sender.send(new RebuildStep.RestoredPrefix(prefix)));
     }

@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.registry.raft.DamagedSnapshotException;
+import io.streamlift.registry.raft.MemberFigures;
 import io.streamlift.registry.raft.VoteWatermarkFile;
 import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
@@ -108,6 +109,19 @@ public final class RegistryServer implements AutoCloseable {
         return service.answer(new Call.Relay(new Call.Ask(Hello.ANY_CLUSTER, RegistryMark.NONE, request)))
                 .thenApply(answer -> answer instanceof Answer.Reply reply ? reply.reply() : none)
                 .completeOnTimeout(none, ASK_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Never waits. */
+    public MemberFigures figures() {
+        Member.Run run = member.run();
+        return run == null || !run.raft().isAlive() || run.raft().isInitializing()
+                ? MemberFigures.none()
+                : run.registry().figures();
+    }
+
+    /** The free room on the disk of its data directory. */
+    public long freeBytes() {
+        return directory.path().toFile().getUsableSpace();
     }
 
     /** Why the member does not vote yet, or empty once it does. */

@@ -1,6 +1,8 @@
 package io.streamlift.registry.server;
 
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.registry.Actor;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -127,7 +129,19 @@ final class Service {
 
     /** Not null for a command that a member of the third release could not read in the log. */
     private static @Nullable String whatNeedsFourthVersion(RegistryRequest request) {
+        if (request instanceof AdminRequest.Attributed) {
+            return "a change can name its caller";
+        }
         return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
+            case AdminRequest.SetFactorDefault _ -> "a prefix can have a default factor";
+            case AdminRequest.ReportBackup _ -> "backups are noted";
+            case NodeRequest.AddAuditNotes _ -> "the audit trail is kept";
+            case NodeRequest.CheckedRecovery checked
+            when !checked.actor().equals(Actor.DIRECT) -> "a change can name its caller";
+            case AdminRequest.CreateToken token when token.lifetimeMillis() != 0 -> "a token can expire";
+            case AdminRequest.CreateToken token
+            when token.grants().stream().anyMatch(grant -> grant.right() == Right.OPERATE) ->
+                "a token can have the right to operate";
             case AdminRequest.SetMaintenance _ -> "a node can be put into maintenance";
             case AdminRequest.RestoreToken _ -> "tokens can be restored";
             case AdminRequest.LimitToken _ -> "tokens can be limited";

@@ -2,8 +2,11 @@ package io.streamlift.registry.state;
 
 import static io.streamlift.registry.command.Rejection.require;
 
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.Retire;
 import io.streamlift.protocol.registry.AdminRequest.SetMaintenance;
+import io.streamlift.protocol.registry.FactorDefault;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.registry.command.Rejection;
@@ -20,6 +23,7 @@ import java.util.Set;
 /** An operator's commands about settings and nodes, checked and carried out. */
 final class ClusterCommands {
     private static final int MAX_INVITED = 16;
+    private static final int MAX_BACKUP_PARTS = 256;
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -35,7 +39,7 @@ final class ClusterCommands {
 
     Done setDefaultFactor(int factor) {
         Rejection.requireFactor(factor, Math.max(1, nodes.countLasting()));
-        tables.globals.defaultFactor = factor;
+        tables.factorDefaults.set(new FactorDefault("", factor, 0));
         return new Done("new streams start at factor " + factor);
     }
 
@@ -43,6 +47,19 @@ final class ClusterCommands {
         require(millis >= 0, "the grace period cannot be negative");
         tables.globals.graceMillis = millis;
         return new Done("a node's streams are repaired once it has been down for " + millis + " ms");
+    }
+
+    /** The machine that made it may have a clock that is ahead, and would then hide that later backups have failed. */
+    Done noteBackup(AdminRequest.ReportBackup report) {
+        GoodBackup backup = report.backup();
+        require(tables.globals.hasFourthVersion(), "backups are noted only after 'cluster finalize'");
+        require(
+                report.part() >= 1 && report.part() <= report.parts() && report.parts() <= MAX_BACKUP_PARTS,
+                "no backup has such a part");
+        TokenCommands.requirePrefix(backup.prefix());
+        long begunMillis = Math.min(backup.begunMillis(), tables.globals.wallMillis);
+        tables.backups.add(new GoodBackup(backup.kind(), backup.prefix(), begunMillis), report.part(), report.parts());
+        return new Done("");
     }
 
     Done setMaintenance(SetMaintenance request) {

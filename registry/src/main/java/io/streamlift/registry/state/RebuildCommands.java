@@ -98,6 +98,10 @@ final class RebuildCommands {
                                         limits, SetRetentionDefault.Action.SET, SetRetentionDefault.ANY_VERSION),
                                 false);
             }
+            case RebuildStep.Factor(var wanted) -> {
+                Rejection.requireFactor(wanted.factor(), Limits.MAX_FACTOR);
+                tables.factorDefaults.set(wanted);
+            }
             case RebuildStep.Token(var token) -> {
                 var _ = new TokenCommands(tables).restore(token);
             }

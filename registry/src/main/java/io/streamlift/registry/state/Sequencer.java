@@ -140,6 +140,8 @@ final class Sequencer {
     private static String subjectOf(Sequenced change) {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
+            case AdminRequest.SetFactorDefault set ->
+                "the default factor under '" + set.wanted().prefix() + "'";
             case SetGracePeriod _ -> "the grace period";
             case AdminRequest.LimitToken limit -> "the limits of token " + limit.id();
             case AdminRequest.EnableFeed _, AdminRequest.DisableFeed _ -> "the feed";
@@ -158,9 +160,14 @@ final class Sequencer {
         };
     }
 
+    /** A member of the third release does not read whether a wave is for existing streams only, and may have stored the digest. */
     private static UUID digestOf(Sequenced change) {
         WireWriter out = new WireWriter();
-        RegistryCodec.writeRequest(change, out);
+        RegistryCodec.writeRequest(
+                change instanceof StartWave(UUID token, var spec)
+                        ? new StartWave(token, spec.withExistingOnly(false))
+                        : change,
+                out);
         return UUID.nameUUIDFromBytes(out.toByteArray());
     }
 }

@@ -13,13 +13,15 @@ import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TokenTable;
 import java.util.List;
 
-/** Making, limiting, listing and revoking tokens. A revoked one stays listed until its room is needed. */
+/** Making, limiting, listing and revoking tokens. One that is revoked or has expired stays listed until its room is needed. */
 final class TokenCommands {
     /** Every node fetches the whole table after each change, and this keeps it within one frame. */
     static final int MAX_TOKENS = 1_000;
 
     /** Leaves later ids room within the 18 digits of a token's text. */
     private static final long MAX_RESTORED_ID = 1L << 48;
+
+    private static final long MAX_LIFETIME_MILLIS = 3_650 * 86_400_000L;
 
     private final Tables tables;
     private final TokenTable tokens;
@@ -91,7 +93,7 @@ final class TokenCommands {
                 withLimits
                         ? news
                         : news.stream()
-                                .map(token -> token.with(TokenLimits.NONE))
+                                .map(token -> token.with(TokenLimits.NONE).expiringAt(TokenInfo.NEVER))
                                 .toList());
     }
 
@@ -105,6 +107,9 @@ final class TokenCommands {
                 "a token's name is 1 to 64 letters, digits and any of _.@/-");
         require(request.digest().matches("[0-9a-f]{64}"), "a token's digest is a SHA-256 in hexadecimal");
         require(!request.grants().isEmpty(), "a token needs one or more grants");
+        require(
+                request.lifetimeMillis() >= 0 && request.lifetimeMillis() <= MAX_LIFETIME_MILLIS,
+                "a token expires within 3650 days, or never");
         request.grants().forEach(grant -> requirePrefix(grant.prefix()));
     }
 
@@ -112,7 +117,7 @@ final class TokenCommands {
         List<TokenInfo> all = tokens.all();
         if (all.size() == MAX_TOKENS) {
             long oldest = all.stream()
-                    .filter(TokenInfo::revoked)
+                    .filter(token -> token.revoked() || token.hasExpiredAt(tables.globals.wallMillis))
                     .findFirst()
                     .orElseThrow(() -> new Rejection("there are " + MAX_TOKENS + " tokens already; revoke one"))
                     .id();
@@ -125,7 +130,9 @@ final class TokenCommands {
                 request.grants(),
                 request.digest(),
                 tables.globals.wallMillis,
-                false);
+                false,
+                TokenLimits.NONE,
+                request.lifetimeMillis() == 0 ? TokenInfo.NEVER : tables.globals.wallMillis + request.lifetimeMillis());
         tokens.put(token);
         return token;
     }

@@ -10,6 +10,7 @@ import io.streamlift.protocol.registry.AdminRequest.Explain;
 import io.streamlift.protocol.registry.AdminRequest.ListPending;
 import io.streamlift.protocol.registry.AdminRequest.Rebalance;
 import io.streamlift.protocol.registry.AdminRequest.StartWave;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.SampledAppend;
 import io.streamlift.protocol.registry.Selection;
@@ -63,6 +64,7 @@ final class WaveCommands {
         return once(request.token(), Kind.UPGRADE, request.spec().delegate(), () -> {
             WaveSpec spec = request.spec();
             validate(spec);
+            new FactorDefaultCommands(tables).requireRoomFor(spec);
             if (!spec.onto().isEmpty()) {
                 requireNoActive(
                         wave -> wave.kind() == Kind.REBALANCE, "is a rebalance, which would move the streams back");
@@ -80,10 +82,11 @@ final class WaveCommands {
                             && nodes.get(wave.drained()).name().equals(node.name()),
                     "is already draining that node");
             long others = nodes.countLasting() - (node.draining ? 0 : 1);
+            FactorDefault highest = tables.factorDefaults.highest();
             require(
-                    others >= tables.globals.defaultFactor,
-                    "new streams need " + tables.globals.defaultFactor + " nodes, but only " + others
-                            + " would be left; add a node first");
+                    others >= highest.factor(),
+                    "new streams" + highest.scope() + " need " + highest.factor() + " nodes, but only " + others
+                            + " would be left; add a node first, or lower that default");
             require(
                     tables.census.sum(shape -> shape.nodes().count(id -> id == node.id() || isBeingDrained(id)) > 0
                                     && highestFactorOf(shape) > others)

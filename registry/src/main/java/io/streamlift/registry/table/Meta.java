@@ -6,6 +6,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
+import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,7 +44,13 @@ public final class Meta {
         RESTORED_PREFIXES,
         FEED,
         SALVAGED_PREFIXES,
-        REBUILD
+        REBUILD,
+        FACTOR_DEFAULT,
+        AUDIT,
+        /** Not loaded at start: see {@link AuditTable}. */
+        AUDIT_ENTRY,
+        AUDIT_SENDER,
+        GOOD_BACKUP
     }
 
     private final KeyValueStore store;
@@ -59,6 +66,10 @@ public final class Meta {
         key[0] = (byte) kind.ordinal();
         Bytes.putLong(key, 1, number);
         return key;
+    }
+
+    static byte[] key(Kind kind, String name) {
+        return Keys.concat(new byte[] {(byte) kind.ordinal()}, name.getBytes(StandardCharsets.UTF_8));
     }
 
     /** Reads every row of a kind, by rising number. */

@@ -5,7 +5,6 @@ import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.RetentionRollout;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -79,16 +78,7 @@ public final class RetentionDefaultTable {
 
     /** That of the longest prefix which the name has. */
     private @Nullable RetentionDefault of(StreamName stream) {
-        if (byPrefix.isEmpty()) {
-            return null;
-        }
-        String name = stream.toString();
-        Map.Entry<String, RetentionDefault> below = byPrefix.floorEntry(name);
-        while (below != null && !name.startsWith(below.getKey())) {
-            // Any prefix of the name that sorts lower is also one of this key.
-            below = byPrefix.floorEntry(name.substring(0, sharedLength(name, below.getKey())));
-        }
-        return below == null ? null : below.getValue();
+        return Prefixes.longestOf(stream, byPrefix);
     }
 
     public void put(RetentionDefault wanted) {
@@ -130,14 +120,5 @@ public final class RetentionDefaultTable {
             out.varint(version);
             out.list(all(), RetentionDefault::write);
         });
-    }
-
-    /** The key sorts below the name, and is no prefix of it, so they differ before either ends. */
-    private static int sharedLength(String name, String key) {
-        int length = 0;
-        while (name.charAt(length) == key.charAt(length)) {
-            length++;
-        }
-        return length;
     }
 }

@@ -20,6 +20,9 @@ public final class Tables {
     public final TicketTable tickets;
     public final MetadataTable metadata;
     public final RetentionDefaultTable retentionDefaults;
+    public final FactorDefaultTable factorDefaults;
+    public final AuditTable audit;
+    public final BackupTable backups;
 
     /** Those that have been restored from another cluster's backup since the last reset of subscribers. */
     public final RestoredPrefixes restoredPrefixes;
@@ -50,6 +53,9 @@ public final class Tables {
         tickets = new TicketTable(meta);
         metadata = new MetadataTable(meta, globals);
         retentionDefaults = new RetentionDefaultTable(meta);
+        factorDefaults = new FactorDefaultTable(meta, globals);
+        audit = new AuditTable(meta);
+        backups = new BackupTable(meta);
         restoredPrefixes = new RestoredPrefixes(meta, Meta.Kind.RESTORED_PREFIXES);
         salvagedPrefixes = new RestoredPrefixes(meta, Meta.Kind.SALVAGED_PREFIXES);
         feed = new FeedTable(meta);

@@ -85,6 +85,9 @@ public final class Wave {
     long shortAtEnd;
     long lostAtEnd;
 
+    /** Whether new streams get its factor once it has ended by itself. Never so for one that began before the fourth cluster version. */
+    boolean setsDefault;
+
     /** It has ended, but moves that it began may still be under way. */
     boolean windingDown;
 
@@ -261,6 +264,7 @@ public final class Wave {
         // A row of the first release ends here.
         wave.sweepsNode = in.hasMore() && in.bool();
         wave.moved = in.hasMore() ? in.fixed64() : UNCOUNTED;
+        wave.setsDefault = in.hasMore() && in.bool();
         return wave;
     }
 
@@ -289,6 +293,9 @@ public final class Wave {
         out.bool(sweepsNode);
         if (moved != UNCOUNTED) {
             out.fixed64(moved);
+        }
+        if (setsDefault) {
+            out.bool(true);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -166,6 +167,7 @@ public final class Waves {
                     .findFirst()
                     .orElse(wave.id);
         }
+        wave.setsDefault = tables.globals.hasFourthVersion() && spec.setsDefault();
         all.put(wave.id, wave);
         dirty.add(wave);
         reindex();
@@ -188,7 +190,27 @@ public final class Waves {
             wave.endedMillis = tables.globals.wallMillis;
             wave.endedUptimeMillis = tables.globals.nowMillis;
             reindex();
+            leaveDefault(wave);
         }
+    }
+
+    /**
+     * Until now the wave itself has seen to new streams, so one that is cancelled leaves no default behind. Nor does one whose whole prefix a
+     * later wave has already given its own.
+     */
+    private void leaveDefault(Wave wave) {
+        String prefix = wave.spec.selection().prefix();
+        if (hasLeftDefault(wave)
+                && all.tailMap(wave.id, false).values().stream()
+                        .noneMatch(later -> hasLeftDefault(later)
+                                && prefix.startsWith(later.spec.selection().prefix()))) {
+            tables.factorDefaults.setByWave(
+                    wave.id, new FactorDefault(prefix, wave.spec.factor(), wave.spec.delegate()));
+        }
+    }
+
+    private static boolean hasLeftDefault(Wave wave) {
+        return wave.setsDefault && (wave.state == State.DONE || wave.state == State.OVERRULED);
     }
 
     /** A drain that was done is shown as cancelled too, since "done" tells an operator that its node can be removed. */

@@ -16,6 +16,7 @@ import io.streamlift.protocol.rebuild.RegistryExport;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClockReport;
 import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.registry.RegistryCodec;
@@ -183,6 +184,7 @@ class RebuildCommandsTest {
                 9_000,
                 FeedSetting.NEVER,
                 List.of(new RetentionDefault("p", 0, 1, 0)),
+                List.of(new FactorDefault("p", 3, 0)),
                 List.of(new TokenInfo(9, "t", List.of(Grant.EVERYTHING), "9".repeat(64), 1, false)),
                 List.of("restored/"));
         var exported = new RegistryExport.Entry(STREAM, OLDER, 1, new StreamMetadata(6, 1, StreamMetadata.BLANK));

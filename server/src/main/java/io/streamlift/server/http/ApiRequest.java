@@ -2,6 +2,8 @@ package io.streamlift.server.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.streamlift.client.Admin;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.Requester;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.access.Caller;
@@ -10,6 +12,7 @@ import io.streamlift.protocol.budget.Budget;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -39,6 +42,11 @@ record ApiRequest(
     /** The request as that caller's. Its requester is gone once the caller has lost its access. */
     ApiRequest from(Caller caller) {
         return new ApiRequest(head, body, thread, traffic, connection, requester.until(caller::hasLostAccess));
+    }
+
+    /** An admin for this request's change, which the audit trail records as that caller's. */
+    Admin adminForChange(StreamliftClient client, Caller caller, Duration deadline) {
+        return requester.auditor().adminFor(caller, requester.forChange(client, deadline));
     }
 
     /** Where to read or write JSON of that size. Small requests never wait behind a large one. */

@@ -13,6 +13,7 @@ import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.Ticket;
@@ -49,7 +50,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     CompletableFuture<Reply> startWave() {
         WaveSpec spec = Json.parse(request.body(), ClusterRoutes::readSpec);
-        caller.require(Right.ADMIN, spec.selection().prefix());
+        caller.require(Right.OPERATE, spec.selection().prefix());
         return askForWave(admin(), new AdminRequest.StartWave(UUID.randomUUID(), caller.own(spec)));
     }
 
@@ -76,7 +77,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         }
         long wave = Long.parseLong(id);
         Admin admin = admin();
-        CompletableFuture<?> allowed = caller.isClusterAdmin()
+        CompletableFuture<?> allowed = caller.isClusterOperator()
                 ? CompletableFuture.completedFuture(true)
                 : admin.wave(wave).thenAccept(caller::require);
         return allowed.thenCompose(_ -> action.apply(admin, wave));
@@ -105,12 +106,12 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> beginMaintenance(String node) {
-        caller.requireClusterAdmin();
+        caller.requireClusterOperator();
         return setMaintenance(node, Json.parse(request.body(), ClusterRoutes::readSeconds));
     }
 
     CompletableFuture<Reply> endMaintenance(String node) {
-        caller.requireClusterAdmin();
+        caller.requireClusterOperator();
         return setMaintenance(node, 0);
     }
 
@@ -135,7 +136,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     CompletableFuture<Reply> activity() {
-        caller.requireClusterAdmin();
+        caller.requireClusterOperator();
         int seconds = (int) request.number("seconds", 1, 86_400, 600);
         return admin().activity(seconds)
                 .thenCombineAsync(
@@ -146,11 +147,20 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     CompletableFuture<Reply> metrics() {
         CompletableFuture<Optional<List<GroupStatus>>> groups = feedGroups();
-        return admin().report()
-                .thenCombine(admin().waves(), Map::entry)
-                .thenCombineAsync(
-                        groups,
-                        (both, known) -> ClusterMetrics.of(both.getKey(), both.getValue(), known),
+        CompletableFuture<ClusterReport> report = admin().report();
+        CompletableFuture<List<WaveStatus>> waves = admin().waves();
+        CompletableFuture<ClusterVersions> versions = admin().versions();
+        CompletableFuture<List<GoodBackup>> backups = admin().backups();
+        return CompletableFuture.allOf(report, waves, versions, backups, groups)
+                .thenApplyAsync(
+                        _ -> ClusterMetrics.of(
+                                report.join(),
+                                waves.join(),
+                                versions.join().cluster(),
+                                backups.join().stream()
+                                        .filter(caller::mayKnowOf)
+                                        .toList(),
+                                groups.join()),
                         request.thread())
                 .exceptionally(_ -> ClusterMetrics.unanswered())
                 .thenApply(text -> Reply.ok(Exposition.CONTENT_TYPE, text));
@@ -168,7 +178,9 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     private Admin admin() {
         boolean changes = !request.head().method().equals(HttpMethod.GET);
-        return (changes ? request.requester().forChange(client, DEADLINE) : client.withDeadline(DEADLINE)).admin();
+        return changes
+                ? request.adminForChange(client, caller, DEADLINE)
+                : client.withDeadline(DEADLINE).admin();
     }
 
     private static WaveSpec readSpec(JsonInput in) {
@@ -177,10 +189,12 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         List<String> onto = List.of();
         long cap = 0;
         long finishInSeconds = 0;
+        boolean existingOnly = false;
         in.beginObject("the body");
         for (String field = in.nextField(); field != null; field = in.nextField()) {
             switch (field) {
                 case "prefix" -> prefix = in.string();
+                case "existing_only" -> existingOnly = in.bool();
                 case "factor" -> factor = in.number(1, Limits.MAX_FACTOR);
                 case "onto" -> onto = in.list(MAX_ONTO, JsonInput::string);
                 case "finish_in_seconds" -> finishInSeconds = in.number(0, Integer.MAX_VALUE);
@@ -194,7 +208,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         return WaveSpec.of(Selection.ofPrefix(prefix), (int) factor)
                 .withOnto(onto)
                 .withCap(cap)
-                .withFinishIn(finishInSeconds * 1_000);
+                .withFinishIn(finishInSeconds * 1_000)
+                .withExistingOnly(existingOnly);
     }
 
     private static Reply toReply(WaveStatus wave) {

@@ -50,7 +50,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
     }
 
     CompletableFuture<Reply> replicas(String stream) {
-        caller.require(Right.ADMIN, stream);
+        caller.require(Right.OPERATE, stream);
         long begunNanos = System.nanoTime();
         return client.withDeadline(ONE_STREAM_REGISTRY_DEADLINE)
                 .describe(stream)
@@ -63,7 +63,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
     }
 
     CompletableFuture<Reply> list(@Nullable StreamName after) {
-        caller.requireClusterAdmin();
+        caller.requireClusterOperator();
         String condition = request.parameter("condition");
         return search(pager(), after, MAX_PAGES)
                 .thenCompose(page -> examine(page.streams(), admin(), () -> DEADLINE, (findings, out) -> {

@@ -74,8 +74,9 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     }
 
     private Predicate<String> mayKnow(FeedSetting feed) {
-        return group ->
-                caller.may(Right.READ, feed.leasesPrefix(group)) || caller.may(Right.APPEND, feed.leasesPrefix(group));
+        return group -> caller.isClusterOperator()
+                || caller.may(Right.READ, feed.leasesPrefix(group))
+                || caller.may(Right.APPEND, feed.leasesPrefix(group));
     }
 
     private FeedGroup groupOf(String name, Wanted wanted) {

@@ -13,6 +13,7 @@ import io.netty.util.concurrent.EventExecutorGroup;
 import io.streamlift.gateway.CutOff;
 import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.Standstills;
+import io.streamlift.gateway.access.Auditor;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
@@ -75,6 +76,7 @@ public final class HttpApi implements AutoCloseable {
         port = new HttpPort(address, tls, count, traffic.connections, (pipeline, slot) -> {
             pipeline.channel().attr(Standstills.KEY).set(standstills);
             pipeline.channel().attr(CutOff.KEY).set(traffic.cutOff);
+            Auditor.attach(pipeline.channel(), gate);
             gate.holdAfterPause().ifPresent(pipeline::addLast);
             accept(pipeline, slot);
         });

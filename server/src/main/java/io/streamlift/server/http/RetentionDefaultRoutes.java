@@ -55,9 +55,7 @@ record RetentionDefaultRoutes(StreamliftClient client, ApiRequest request, Calle
                         out -> out.writeNumberProperty("version", all.version()));
             });
         }
-        return request.requester()
-                .forChange(client, DEADLINE)
-                .admin()
+        return request.adminForChange(client, caller, DEADLINE)
                 .send(
                         caller.own(
                                 Ticket.NONE,

@@ -96,7 +96,12 @@ record RetentionRoutes(StreamliftClient client, ApiRequest request, Caller calle
                             + " The stream's next position is " + kept.nextPosition() + ", so send " + example
                             + kept.nextPosition());
         }
-        return change(stream, expected, forGood ? Keeper::deleteForGood : Keeper::delete);
+        return change(
+                stream,
+                expected,
+                keeper -> forGood
+                        ? request.requester().auditor().deleteForGood(caller, stream, keeper::deleteForGood)
+                        : keeper.delete());
     }
 
     /** Refuses a change that names no condition, with what the caller needs in order to name one. */

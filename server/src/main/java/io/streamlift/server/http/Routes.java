@@ -83,6 +83,9 @@ final class Routes {
             put("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::beginMaintenance))
                     .withBody(),
             delete("/v1/nodes/{name}/maintenance", cluster(ClusterRoutes::endMaintenance)),
+            get("/v1/factor-defaults", listing(TABLE, SettingsRoutes::new, SettingsRoutes::factorDefaults)),
+            get("/v1/audit", listing(TABLE, SettingsRoutes::new, SettingsRoutes::audit))
+                    .withParameters("after", "limit"),
             get("/v1/cluster", listing(TABLE, ClusterRoutes::new, ClusterRoutes::status)),
             get("/v1/cluster/activity", cluster((routes, _) -> routes.activity()))
                     .withParameters("seconds"));

@@ -56,9 +56,10 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
     CompletableFuture<Reply> erase(String stream) {
         caller.require(Right.ERASE, stream);
         List<Long> positions = Json.parse(request.body(), StreamRoutes::positionsIn);
+        StreamliftClient eraser = request.requester().forAppend(client, DEADLINE);
         return request.requester()
-                .forAppend(client, DEADLINE)
-                .erase(stream, positions)
+                .auditor()
+                .erase(caller, stream, positions, () -> eraser.erase(stream, positions))
                 .thenApply(position -> Reply.json(out -> out.writeNumberProperty("position", position)));
     }
 

@@ -6,8 +6,10 @@ import io.streamlift.feed.GroupStatus;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.WaveStatus;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -27,13 +29,25 @@ public final class ClusterMetrics {
     }
 
     /** {@code groups} are those of the feed, or empty if they could not be read. */
-    public static byte[] of(ClusterReport report, List<WaveStatus> waves, Optional<List<GroupStatus>> groups) {
+    public static byte[] of(
+            ClusterReport report,
+            List<WaveStatus> waves,
+            int clusterVersion,
+            List<GoodBackup> backups,
+            Optional<List<GroupStatus>> groups) {
         ClusterStatus status = report.status();
         Exposition out = begin(true);
         out.value(
                 PREFIX + "healthy",
                 "Whether every process is up and ready, and no stream is degraded, waiting or lost.",
                 oneIf(status.isHealthy()));
+        out.value(PREFIX + "version", "The cluster version, which 'cluster finalize' raises.", clusterVersion);
+        out.gauges(
+                PREFIX + "last_backup_timestamp_seconds",
+                "When the last backup of streams, or export of the registry, began that ended with nothing missing.",
+                backups,
+                backup -> Labels.of("kind", backup.kind().name().toLowerCase(Locale.ROOT), "prefix", backup.prefix()),
+                backup -> backup.begunMillis() / 1e3);
         addStreams(out, status);
         out.value(
                 PREFIX + "streams_unreachable",

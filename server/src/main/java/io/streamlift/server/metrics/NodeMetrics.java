@@ -6,21 +6,14 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.streamlift.gateway.access.Quota;
 import io.streamlift.node.stats.NodeStats;
 import io.streamlift.node.stats.Timing;
-import io.streamlift.server.loop.ProcessLog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryUsage;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * One node's figures at one moment.
@@ -28,7 +21,6 @@ import java.util.stream.Stream;
  * @param values by name; that of a counter ends in {@code _total}
  */
 public record NodeMetrics(Map<String, Long> values, NodeStats timings, List<Quota.Usage> tokens) {
-    private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
     private static final Properties HELP = loadHelp();
 
     public NodeMetrics(Map<String, Long> values, NodeStats timings) {
@@ -60,7 +52,7 @@ public record NodeMetrics(Map<String, Long> values, NodeStats timings, List<Quot
         addTokens(out, "token_requests_total", Quota.Usage::requests);
         addTokens(out, "token_refused_total", Quota.Usage::refused);
         addTokens(out, "token_bytes_total", Quota.Usage::bytes);
-        addProcess(out);
+        ProcessMetrics.addTo(out);
         return out.bytes();
     }
 
@@ -80,39 +72,6 @@ public record NodeMetrics(Map<String, Long> values, NodeStats timings, List<Quot
     private static String helpOf(String name) {
         return HELP.getProperty(
                 name, "Internal: " + name.replace(Exposition.COUNTER_SUFFIX, "").replace('_', ' ') + ".");
-    }
-
-    /** Under the names that every Prometheus client uses. */
-    private static void addProcess(Exposition out) {
-        ProcessHandle.Info process = ProcessHandle.current().info();
-        process.totalCpuDuration()
-                .ifPresent(
-                        used -> out.value("process_cpu_seconds_total", "Processor time used.", used.toMillis() / 1e3));
-        out.value(
-                "process_start_time_seconds",
-                "When the process started, since the Unix epoch.",
-                ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3);
-        residentBytes().ifPresent(bytes -> out.value("process_resident_memory_bytes", "Memory in use.", bytes));
-        MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
-        out.value("streamlift_heap_used_bytes", "The Java heap in use, garbage included.", heap.getUsed());
-        out.value("streamlift_heap_limit_bytes", "The most that the Java heap may take.", heap.getMax());
-        out.value(
-                "streamlift_log_lines_dropped_total",
-                "Lines that were left out of the log, because it was not being read.",
-                ProcessLog.droppedLines());
-    }
-
-    private static Optional<Long> residentBytes() {
-        if (!Files.exists(PROCESS_STATUS)) {
-            return Optional.empty();
-        }
-        try (Stream<String> status = Files.lines(PROCESS_STATUS)) {
-            return status.filter(line -> line.startsWith("VmRSS:"))
-                    .findFirst()
-                    .map(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private static Properties loadHelp() {

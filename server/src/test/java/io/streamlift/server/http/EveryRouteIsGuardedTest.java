@@ -48,6 +48,7 @@ class EveryRouteIsGuardedTest {
             "GET /v1/cluster",
             "GET /v1/waves",
             "GET /v1/retention-defaults",
+            "GET /v1/factor-defaults",
             "GET /v1/feed");
 
     /** It answers only the token that started the worker, which {@code FeedOverHttpTest} checks. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -60,6 +61,12 @@ class ConsoleTest {
     }
 
     @Test
+    void everyQueryOfTheDashboardGivesDataInARealPrometheus() throws Exception {
+        NodeJs.require("prometheus");
+        runWithFeed("console/dashboard.test.js");
+    }
+
+    @Test
     void theConsolesFilesAreFormatted() throws Exception {
         run("console/format.test.js");
     }
@@ -88,6 +95,9 @@ class ConsoleTest {
 
     private void runWithFeed(String script) throws IOException, InterruptedException {
         cluster.cli("feed enable --partitions 2").succeeded();
+        cluster.cli("backup create " + cluster.local.dir().resolve("backup") + " --unpaced")
+                .succeeded();
+        cluster.cli("registry export " + cluster.local.dir().resolve("export")).succeeded();
         try {
             run(script);
         } finally {
@@ -102,15 +112,24 @@ class ConsoleTest {
                 script,
                 Map.of(
                         "CLUSTER",
-                                Cli.run("cluster status --json --dir " + dir)
-                                        .json()
-                                        .toString(),
-                        "NODE_EXTRA_CA_CERTS", dir.resolve("certs/ca.pem").toString(),
+                        Cli.run("cluster status --json --dir " + dir).json().toString(),
+                        "NODE_EXTRA_CA_CERTS",
+                        dir.resolve("certs/ca.pem").toString(),
                         "ADMIN_TOKEN",
-                                Files.readString(dir.resolve("admin.token")).strip(),
+                        Files.readString(dir.resolve("admin.token")).strip(),
+                        "MEMBERS",
+                        cluster.local.processes().stream()
+                                .filter(process -> !cluster.local.nodes().contains(process))
+                                .map(LocalProcess::http)
+                                .collect(Collectors.joining(" ")),
+                        "OPERATOR_TOKEN",
+                        cluster.cli("token create operator --operate  --json")
+                                .json()
+                                .get("token")
+                                .asString(),
                         "READER_TOKEN",
-                                cluster.json("token create reader --read chat/")
-                                        .get("token")
-                                        .asString()));
+                        cluster.json("token create reader --read chat/")
+                                .get("token")
+                                .asString()));
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RetentionDefault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ class SettingsBackupTest {
         old.cli("settings --default-factor 2 --grace-seconds 300").succeeded();
         await(old.client.admin().retentionDefaults().set("chat/", 0, 7));
         await(old.client.admin().retentionDefaults().set("presence/", 60_000, 0));
+        old.cli("settings --prefix presence/ --default-factor 1").succeeded();
         gone = tokenIn(old, "gone");
         await(old.client.admin().revokeToken(gone.id()));
         app = tokenIn(old, "app");
@@ -67,6 +69,8 @@ class SettingsBackupTest {
                             "under 'presence/'");
 
             assertThat(fresh.status().defaultFactor()).isEqualTo(2);
+            assertThat(await(fresh.client.admin().factorDefaults()))
+                    .containsExactly(new FactorDefault("presence/", 1, 0));
             assertThat(fresh.status().graceMillis()).isEqualTo(300_000);
             assertThat(defaultsOf(fresh)).isEqualTo(defaultsOf(old));
             assertThat(fresh.cli("token list").succeeded().out()).contains("900 requests/s, weight 3");

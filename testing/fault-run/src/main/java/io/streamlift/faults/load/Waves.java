@@ -55,7 +55,11 @@ public final class Waves {
 
     /** Brings the steady streams to factor 3, and then starts on the others. */
     public void start(SplittableRandom seeds) throws InterruptedException {
-        run(WaveSpec.of(Selection.ofPrefix(population.prefixOf(Population.MOVING_GROUPS)), 3), false, seeds);
+        run(
+                WaveSpec.of(Selection.ofPrefix(population.prefixOf(Population.MOVING_GROUPS)), 3)
+                        .withExistingOnly(true),
+                false,
+                seeds);
         List<String> nodes =
                 operator.nodes().stream().map(NodeInfo::name).sorted().toList();
         for (int group = 0; group < Population.MOVING_GROUPS; group++) {
@@ -122,7 +126,7 @@ public final class Waves {
 
     private static WaveSpec draw(Selection selection, int leastFactor, List<String> nodes, SplittableRandom random) {
         int factor = Math.min(nodes.size(), random.nextInt(3) == 0 ? 3 : random.nextInt(leastFactor, 6));
-        WaveSpec spec = WaveSpec.of(selection, factor);
+        WaveSpec spec = WaveSpec.of(selection, factor).withExistingOnly(true);
         if (random.nextBoolean()) {
             return spec;
         }

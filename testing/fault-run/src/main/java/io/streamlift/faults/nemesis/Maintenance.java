@@ -49,8 +49,8 @@ final class Maintenance {
      */
     void upgrade(boolean cancelFirst, LocalProcess node) throws InterruptedException, IOException {
         Selection selection = Selection.ofPrefix(stage.load.population().upgradedPrefix());
-        WaveSpec back = WaveSpec.of(selection, 1);
-        WaveSpec up = WaveSpec.of(selection, 3);
+        WaveSpec back = WaveSpec.of(selection, 1).withExistingOnly(true);
+        WaveSpec up = WaveSpec.of(selection, 3).withExistingOnly(true);
         int id = operator.idOf(node.name());
         complete(back);
         waves.checkAll(back);

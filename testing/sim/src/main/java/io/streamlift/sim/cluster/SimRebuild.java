@@ -59,6 +59,7 @@ public final class SimRebuild {
                 status.graceMillis(),
                 ((RegistryReply.Feed) registry.ask(new AdminRequest.GetFeed())).setting(),
                 ((RegistryReply.RetentionDefaults) registry.ask(new AdminRequest.ListRetentionDefaults())).defaults(),
+                ((RegistryReply.FactorDefaults) registry.ask(new AdminRequest.ListFactorDefaults())).defaults(),
                 List.of(),
                 List.of());
         return new Export(new Listing<>(

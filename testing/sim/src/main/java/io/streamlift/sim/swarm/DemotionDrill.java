@@ -41,7 +41,7 @@ final class DemotionDrill {
     void play() {
         cluster.count("demotion_drills");
         stream.appendAndAwaitAck("first");
-        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix(PREFIX), 3));
+        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix(PREFIX), 3).withExistingOnly(true));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
         cluster.runFor(TO_FORGET);
         require(TO_BE_RESTORED, () -> countDemoted() == 0, "a calm node stays demoted");

@@ -76,7 +76,8 @@ final class FalseVouch {
 
     /** A vouch at factor 1 has other rules, and at factor 2 no stream can do without a member. */
     private List<SimStream> replicateAll() {
-        WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, dice.between(3, mix.maxFactor()));
+        WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, dice.between(3, mix.maxFactor()))
+                .withExistingOnly(true);
         cluster.registry().administer(new AdminRequest.StartWave(dice.uuid(), spec));
         cluster.healAndVerify();
         return cluster.streams().stream()

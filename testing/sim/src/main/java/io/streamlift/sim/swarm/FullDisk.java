@@ -75,7 +75,8 @@ final class FullDisk {
     }
 
     private void moveToFactor(int factor) {
-        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix(PREFIX), factor));
+        long wave = cluster.startWave(
+                WaveSpec.of(Selection.ofPrefix(PREFIX), factor).withExistingOnly(true));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
     }
 

@@ -79,7 +79,8 @@ public record HalfUpgraded(int streams, int gateways, Loss loss, boolean registr
         List<Watched> upgraded = watch(cluster, owner, clients, "half/up/", streams / ONE_IN);
         SimClient poster = cluster.addPatientClient();
         read(poster, upgraded.getFirst().stream());
-        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix("half/up/"), FACTOR));
+        long wave = cluster.startWave(
+                WaveSpec.of(Selection.ofPrefix("half/up/"), FACTOR).withExistingOnly(true));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
         cluster.runFor(Duration.ofSeconds(1));
 

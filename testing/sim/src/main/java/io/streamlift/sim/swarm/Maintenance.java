@@ -136,7 +136,8 @@ final class Maintenance {
         List<SimStream> selected = cluster.streams().stream()
                 .filter(stream -> stream.record().exists())
                 .toList();
-        AdminRequest start = new AdminRequest.StartWave(dice.uuid(), WaveSpec.of(Selection.EVERYTHING, factor));
+        AdminRequest start = new AdminRequest.StartWave(
+                dice.uuid(), WaveSpec.of(Selection.EVERYTHING, factor).withExistingOnly(true));
         if (awaitDone(start)) {
             requireNone(selected, stream -> stream.record().factor() != factor, "is not at factor " + factor);
         }

@@ -17,6 +17,7 @@ import io.streamlift.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps streams moving: grows, moves, shrinks, drains and rebalances, and changes its mind. Asks only what can be done. */
@@ -133,22 +134,25 @@ final class Operator {
             int factor = dice.chance(0.4) ? mix.maxFactor() : dice.between(1, mix.maxFactor());
             List<String> onto = dice.chance(0.6) ? dice.some(dice.between(factor, targets.size()), targets) : List.of();
             long cap = dice.chance(0.15) ? dice.spread(1_000, 1_000_000) : 0;
+            UUID token = dice.uuid();
             start(new AdminRequest.StartWave(
-                    dice.uuid(),
+                    token,
                     new WaveSpec(
-                            selection(),
-                            factor,
-                            onto,
-                            cap,
-                            dice.chance(0.8),
-                            dice.chance(0.2) ? dice.spread(1_000, 60_000) : 0)));
+                                    selection(),
+                                    factor,
+                                    onto,
+                                    cap,
+                                    dice.chance(0.8),
+                                    dice.chance(0.2) ? dice.spread(1_000, 60_000) : 0)
+                            .withExistingOnly(token.hashCode() % 2 == 0)));
         }
     }
 
     /** Starts a wave that takes this stream to some nodes, however many. */
     void moveSomewhere(SimStream stream) {
         int factor = dice.between(1, mix.maxFactor());
-        WaveSpec spec = WaveSpec.of(Selection.ofPrefix(stream.name().toString()), factor);
+        WaveSpec spec = WaveSpec.of(Selection.ofPrefix(stream.name().toString()), factor)
+                .withExistingOnly(true);
         start(new AdminRequest.StartWave(dice.uuid(), spec.withOnto(dice.some(factor, targets))));
     }
 
@@ -161,7 +165,10 @@ final class Operator {
         onto.add(node.name());
         if (targets.contains(node.name())) {
             start(new AdminRequest.StartWave(
-                    dice.uuid(), WaveSpec.of(Selection.EVERYTHING, factor).withOnto(onto)));
+                    dice.uuid(),
+                    WaveSpec.of(Selection.EVERYTHING, factor)
+                            .withExistingOnly(true)
+                            .withOnto(onto)));
         }
     }
 

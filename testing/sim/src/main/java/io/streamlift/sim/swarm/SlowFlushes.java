@@ -43,7 +43,8 @@ final class SlowFlushes {
         }
 
         long wave = cluster.startWave(WaveSpec.of(
-                Selection.ofPrefix(PREFIX), streams.getFirst().record().factor() == 3 ? 2 : 3));
+                        Selection.ofPrefix(PREFIX), streams.getFirst().record().factor() == 3 ? 2 : 3)
+                .withExistingOnly(true));
         List<CompletableFuture<SimClient.Outcome>> outcomes = new ArrayList<>();
         while (!cluster.wave(wave).hasEnded()) {
             if (outcomes.size() == MOST_APPENDS) {

@@ -63,7 +63,9 @@ final class Vouches {
         load.beginStorm();
         cluster.registry()
                 .administer(new AdminRequest.StartWave(
-                        dice.uuid(), WaveSpec.of(Selection.EVERYTHING, dice.between(1, mix.maxFactor()))));
+                        dice.uuid(),
+                        WaveSpec.of(Selection.EVERYTHING, dice.between(1, mix.maxFactor()))
+                                .withExistingOnly(true)));
         cluster.runFor(dice.spread(Duration.ofMillis(200), Duration.ofMillis(1_500)));
         Backup backup = dead.backUp();
         cluster.streams().forEach(load::burst);

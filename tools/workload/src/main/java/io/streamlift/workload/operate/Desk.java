@@ -98,7 +98,7 @@ public final class Desk {
     }
 
     WaveSpec spec(Selection selection, int factor, List<String> onto) {
-        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, finishInMillis);
+        return new WaveSpec(selection, factor, onto, capBytesPerSecond, paced, finishInMillis).withExistingOnly(true);
     }
 
     /** Never older than one that it gave before, though each comes from any node, and nodes hear of a change at different times. */

@@ -1,0 +1,122 @@
+package io.streamlift.gateway.access;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import io.streamlift.client.Admin;
+import io.streamlift.client.ClientHooks;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.registry.Actor;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.AuditNote;
+import io.streamlift.protocol.stream.StreamName;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the audit trail what the callers on one connection change. The node's own client serves HTTP and gRPC, so only this knows who they are. */
+public final class Auditor {
+    /** Records nothing. */
+    public static final Auditor NONE = new Auditor(Authenticator.open(), null);
+
+    private static final AttributeKey<Auditor> KEY = AttributeKey.valueOf("auditor");
+
+    private final AuditQueue queue;
+    private final boolean isSecured;
+    private final String address;
+
+    public Auditor(Authenticator gate, @Nullable SocketAddress from) {
+        queue = gate.audit();
+        isSecured = gate.isSecured();
+        address = from instanceof InetSocketAddress remote ? remote.getHostString() : "";
+    }
+
+    public static void attach(Channel connection, Authenticator gate) {
+        connection.attr(KEY).set(new Auditor(gate, connection.remoteAddress()));
+    }
+
+    public static Auditor of(Channel connection) {
+        return Objects.requireNonNullElse(connection.attr(KEY).get(), NONE);
+    }
+
+    /** The client's admin, whose changes are recorded as the caller's. */
+    public Admin adminFor(Caller caller, StreamliftClient client) {
+        return ClientHooks.adminOf(client, request -> attribute(caller, request));
+    }
+
+    /** Runs an erasure, and completes as it does, once that is noted. Throws {@link Denial} while no note can be kept. */
+    public <T> CompletableFuture<T> erase(
+            Caller caller, String stream, List<Long> positions, Supplier<CompletableFuture<T>> erasure) {
+        long[] rising = positions.stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .distinct()
+                .toArray();
+        return watch(caller, stream, rising, erasure);
+    }
+
+    /** The same, for a deletion for good. */
+    public <T> CompletableFuture<T> deleteForGood(
+            Caller caller, String stream, Supplier<CompletableFuture<T>> deletion) {
+        return watch(caller, stream, new long[0], deletion);
+    }
+
+    boolean isKept() {
+        return queue.isKept();
+    }
+
+    void requireRoom() {
+        queue.requireRoom();
+    }
+
+    /** Replaces whatever caller the request names. */
+    AdminRequest attribute(Caller caller, AdminRequest request) {
+        return request.isAudited() && isKept()
+                ? new AdminRequest.Attributed(actorOf(caller), request.anonymous())
+                : request.anonymous();
+    }
+
+    /** With no positions, it notes a deletion for good. */
+    CompletableFuture<?> note(Caller caller, StreamName stream, long[] positions, boolean isCertain) {
+        List<Long> first =
+                Arrays.stream(positions).limit(AuditNote.MAX_POSITIONS).boxed().toList();
+        return queue.add(
+                new AuditNote(System.currentTimeMillis(), actorOf(caller), stream, positions.length, first, isCertain));
+    }
+
+    private <T> CompletableFuture<T> watch(
+            Caller caller, String stream, long[] positions, Supplier<CompletableFuture<T>> change) {
+        if (!isKept()) {
+            return change.get();
+        }
+        requireRoom();
+        CompletableFuture<T> outcome = change.get();
+        return outcome.whenComplete((_, failure) -> {
+                    if (failure != null && isUnknown(failure)) {
+                        var _ = note(caller, StreamName.of(stream), positions, false);
+                    }
+                })
+                .thenCompose(result ->
+                        note(caller, StreamName.of(stream), positions, true).thenApply(_ -> result));
+    }
+
+    private static boolean isUnknown(Throwable failure) {
+        return (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof StreamliftException known
+                && known.code() == ErrorCode.UNKNOWN;
+    }
+
+    private Actor actorOf(Caller caller) {
+        if (!caller.equals(Caller.UNLIMITED)) {
+            return new Actor(caller.name(), address);
+        }
+        return new Actor(isSecured ? "an operator's or a node's certificate" : "anonymous", address);
+    }
+}
