@@ -115,6 +115,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Many tails on one connection](many-tails.md)
 - [What HTTP, gRPC and the command line cost](interfaces.md)
 - [Retention for a prefix](retention-by-prefix.md)
+- [The factor of new streams](default-factors.md)
+- [The audit trail, and tokens that expire](audit-trail.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
 - [One gateway under HTTP and gRPC](gateway.md)
