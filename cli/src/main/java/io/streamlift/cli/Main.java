@@ -34,6 +34,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -77,6 +78,19 @@ public final class Main {
             AuditCommand.class,
             BenchCommand.class,
             WorkloadCommand.class);
+
+    /** A request to the registry that gets no answer ends as unknown, but these commands ask for no change. */
+    private static final Set<String> ONLY_ASK = Set.of(
+            "audit",
+            "certs status",
+            "cluster versions",
+            "feed status",
+            "node list",
+            "stream info",
+            "stream list",
+            "token list",
+            "wave list",
+            "wave status");
 
     @Option(
             names = {"-h", "--help"},
@@ -160,8 +174,10 @@ public final class Main {
         } else {
             command.getErr().println("streamlift: " + cause.getMessage());
         }
-        boolean unknown = cause instanceof RegistrySession.Unknown
-                || (cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN);
+        boolean unknown =
+                !ONLY_ASK.contains(command.getCommandSpec().qualifiedName().substring("streamlift ".length()))
+                        && (cause instanceof RegistrySession.Unknown
+                                || (cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN));
         boolean changed = command.getMixins().values().stream()
                 .anyMatch(mixin -> mixin instanceof Target target && target.hasChanged());
         if (unknown) {

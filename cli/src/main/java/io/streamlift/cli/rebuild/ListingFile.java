@@ -82,6 +82,10 @@ final class ListingFile<H, E> {
     /** Returns how many entries there were. It replaces only a file of its own kind, and only once all is on the disk. */
     long write(Path file, H head, Consumer<Consumer<E>> entries) {
         long[] count = {0};
+        Path directory = file.toAbsolutePath().getParent();
+        if (directory != null && Files.notExists(directory)) {
+            throw new IllegalArgumentException("the directory " + directory + " does not exist; make it first");
+        }
         try {
             if (!Files.notExists(file) && startOf(file).magic != magic) {
                 throw new IllegalArgumentException(file + " exists and is not " + kind + ", so it is not replaced");

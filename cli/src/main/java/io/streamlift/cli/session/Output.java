@@ -122,6 +122,9 @@ public final class Output {
         if (seconds < 120) {
             return seconds + " s";
         }
+        if (seconds >= 2 * 86_400) {
+            return seconds / 86_400 + " days" + (seconds % 86_400 < 3600 ? "" : " " + seconds % 86_400 / 3600 + " h");
+        }
         return seconds < 7200 ? seconds / 60 + " min" : seconds / 3600 + " h " + seconds % 3600 / 60 + " min";
     }
 

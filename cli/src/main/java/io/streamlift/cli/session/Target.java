@@ -96,8 +96,19 @@ public final class Target {
     }
 
     private RegistrySession connectToRegistry(List<String> members, @Nullable Path certificate) {
-        Tls tls = certificate == null ? null : Tls.loadAs(Role.NODE, certificate);
+        Tls tls = certificate == null ? null : certificateOfANode(certificate);
         return new RegistrySession(RegistryLink.borrowing(members, tls), timeout(), changes);
+    }
+
+    private static Tls certificateOfANode(Path directory) {
+        try {
+            return Tls.loadAs(Role.NODE, directory);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    e.getMessage()
+                            + ". The registry lets only nodes in, so give --tls the directory of any node's certificate",
+                    e);
+        }
     }
 
     /** Connects for one request to the registry. */

@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
             StressTrials.OfCatchUp.class,
             StressTrials.OfLeaderLoss.class,
             SlowNodeTrial.class,
+            OntoTrial.class,
             StormTrials.OfStorm.class,
             StormTrials.OfRepair.class,
             StormTrials.OfStampede.class,

@@ -168,7 +168,7 @@ public final class WaveCommand {
                                 wave.state(),
                                 wave.selection(),
                                 wave.factor() == 0 ? "same" : wave.factor(),
-                                wave.selected(),
+                                wave.selected() + (wave.counted() ? "" : " so far"),
                                 wave.upgraded(),
                                 Output.duration(Math.round(wave.seconds())))));
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A wave as it is shown.
  *
+ * @param counted false while {@code selected} and {@code upgraded} are only of the streams that have been counted so far
  * @param moved how many of the {@code upgraded} it moved itself; null, like the rate, if it began under the first release
  * @param streamsPerSecond the average rate of those moves, or the recent one while it is being watched
  * @param shareOfAppends of the last seconds' appends to its streams, those whose streams have reached the goal; null if there are too few to tell
@@ -23,6 +24,7 @@ record WaveView(
         List<String> onto,
         long capBytesPerSecond,
         long selected,
+        boolean counted,
         long upgraded,
         @Nullable Long moved,
         long lost,
@@ -38,7 +40,10 @@ record WaveView(
     }
 
     static WaveView of(WaveStatus wave, @Nullable Long moved, WaveAppends appends, double streamsPerSecond) {
-        boolean foreseeable = wave.state() == WaveStatus.State.RUNNING && wave.counted() && streamsPerSecond > 0;
+        boolean foreseeable = wave.state() == WaveStatus.State.RUNNING
+                && wave.counted()
+                && streamsPerSecond > 0
+                && !wave.obstacle().contains(WaveStatus.TAKEN_OVER);
         long remaining = wave.selected() - wave.upgraded() - wave.lost();
         return new WaveView(
                 wave.id(),
@@ -49,6 +54,7 @@ record WaveView(
                 wave.spec().onto(),
                 wave.spec().capBytesPerSecond(),
                 wave.selected(),
+                wave.counted(),
                 wave.upgraded(),
                 moved,
                 wave.lost(),
@@ -71,6 +77,7 @@ record WaveView(
                         "-".repeat(BAR_WIDTH - full),
                         upgraded,
                         selected)
+                + (counted ? "" : " counted so far")
                 + (shareOfAppends == null ? "" : ", which take " + (int) (100 * shareOfAppends) + "% of the appends")
                 + (streamsPerSecond == null ? "" : String.format(Locale.ROOT, ", %,.0f/s", streamsPerSecond))
                 + (secondsLeft == null ? "" : ", " + Output.duration(secondsLeft) + " left")

@@ -176,6 +176,8 @@ final class JobPoller {
     private NodeList avoided = NodeList.EMPTY;
     private NodeList stragglers = NodeList.EMPTY;
     private List<Job> limits = List.of();
+    private int openForWaves = Job.NO_LIMIT;
+    private int openForRepair = Job.NO_LIMIT;
     private boolean hadWaves;
     private boolean inMaintenance;
     private ClusterView lastView;
@@ -208,6 +210,7 @@ final class JobPoller {
             }
         }
         limit(jobs);
+        limitOpenMoves(jobs);
         hurry(jobs);
         hurryRepair(jobs);
         if (!jobs.isEmpty()) {
@@ -287,5 +290,23 @@ final class JobPoller {
             boolean byFeedback = waves.isEmpty() || waves.stream().anyMatch(Job::paced);
             shards.tell(shard -> shard.context().pacer.limit(present, shards.count(), byFeedback));
         }
+    }
+
+    private void limitOpenMoves(List<Job> jobs) {
+        int forWaves = openMovesOfAShard(jobs, Job.Kind.WAVE);
+        int forRepair = openMovesOfAShard(jobs, Job.Kind.REPAIR);
+        if (forWaves != openForWaves || forRepair != openForRepair) {
+            openForWaves = forWaves;
+            openForRepair = forRepair;
+            shards.tell(shard -> shard.moveScheduler().limitOpenMoves(forWaves, forRepair));
+        }
+    }
+
+    private int openMovesOfAShard(List<Job> jobs, Job.Kind kind) {
+        return jobs.stream()
+                .filter(job -> job.kind() == kind && job.mostOpenMoves() != Job.NO_LIMIT)
+                .mapToInt(job -> Math.max(1, job.mostOpenMoves() / shards.count()))
+                .findFirst()
+                .orElse(Job.NO_LIMIT);
     }
 }

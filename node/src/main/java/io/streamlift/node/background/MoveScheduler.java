@@ -114,6 +114,11 @@ public final class MoveScheduler {
         }
     }
 
+    /** Takes how many moves this shard may have open, or {@link Job#NO_LIMIT}. */
+    public void limitOpenMoves(int forWaves, int forRepair) {
+        open.limit(forWaves, forRepair);
+    }
+
     /** The targets that the registry should pass over where it has others as good. */
     public NodeList stragglers() {
         return stragglers.list(node -> waitingFor(node) >= STRAGGLERS_BACKLOG);

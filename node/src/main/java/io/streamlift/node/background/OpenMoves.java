@@ -6,6 +6,7 @@ import io.streamlift.node.background.MoveTask.Route;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Sealer;
 import io.streamlift.protocol.budget.CompletionWindow;
+import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The moves that one shard has begun and not yet seen end. Each route has a window that follows its promotions. So starved nodes are
- * given no more than they finish, and a slow target holds up only the streams that go to it.
+ * given no more than they finish, and a slow target holds up only the streams that go to it. All routes together
+ * keep within the shard's part of the share that the registry gives the node.
  */
 final class OpenMoves {
     /** A route begins with this share of the loop's least window at the registry. That is 16 moves, and fewer among over 500 loops. */
@@ -36,13 +38,15 @@ final class OpenMoves {
     private static final class Open {
         final MoveTask task;
         final CompletionWindow window;
+        final Share share;
         final long sinceMillis;
         long reviewedMillis;
         boolean holdsUpPass = true;
 
-        Open(MoveTask task, CompletionWindow window, long nowMillis) {
+        Open(MoveTask task, CompletionWindow window, Share share, long nowMillis) {
             this.task = task;
             this.window = window;
+            this.share = share;
             sinceMillis = nowMillis;
             reviewedMillis = nowMillis;
         }
@@ -55,6 +59,14 @@ final class OpenMoves {
         }
     }
 
+    /** The open moves of waves, or those of repair. */
+    private static final class Share {
+        int most = MOST;
+        int open;
+    }
+
+    private final Share ofWaves = new Share();
+    private final Share ofRepair = new Share();
     private final BackgroundContext shard;
     private final Runnable roomMade;
     private final Map<Route, CompletionWindow> windows = new HashMap<>();
@@ -69,7 +81,24 @@ final class OpenMoves {
 
     boolean hasRoom(Route route) {
         CompletionWindow window = windows.get(route);
-        return moves.size() < MOST && (window == null || !window.isFull());
+        Share share = shareOf(route.urgent());
+        return moves.size() < MOST && share.open < share.most && (window == null || !isFull(window, share));
+    }
+
+    /** Takes how many the shard may have open, or {@link Job#NO_LIMIT}. */
+    void limit(int forWaves, int forRepair) {
+        ofWaves.most = forWaves == Job.NO_LIMIT ? MOST : forWaves;
+        ofRepair.most = forRepair == Job.NO_LIMIT ? MOST : forRepair;
+        roomMade.run();
+    }
+
+    private Share shareOf(boolean urgent) {
+        return urgent ? ofRepair : ofWaves;
+    }
+
+    /** One route takes half of the share at most, so that a target which stops leaves the others room. */
+    private static boolean isFull(CompletionWindow window, Share share) {
+        return window.isFull() || 2 * window.open() >= share.most;
     }
 
     int size() {
@@ -95,11 +124,13 @@ final class OpenMoves {
                     _ -> new CompletionWindow(
                             Math.ceilDiv(shard.registryClient.window.least(), LEAST_DIVISOR), MOST_FOR_A_ROUTE));
             window.began();
-            moves.put(stream, new Open(task, window, shard.nowMillis()));
+            Share share = shareOf(route.urgent());
+            share.open++;
+            moves.put(stream, new Open(task, window, share, shard.nowMillis()));
         } else if (earlier.holdsUpPass) {
             return false;
         } else {
-            Open again = new Open(task, earlier.window, earlier.sinceMillis);
+            Open again = new Open(task, earlier.window, earlier.share, earlier.sinceMillis);
             again.reviewedMillis = shard.nowMillis();
             moves.putLast(stream, again);
         }
@@ -110,7 +141,9 @@ final class OpenMoves {
         StreamName stream = task.item().stream();
         if (task.equals(taskOf(stream))) {
             Open move = requireNonNull(moves.remove(stream));
-            boolean wasFull = moves.size() == MOST - 1 || move.window.isFull();
+            boolean wasFull =
+                    moves.size() == MOST - 1 || move.share.open == move.share.most || isFull(move.window, move.share);
+            move.share.open--;
             if (promoted) {
                 move.window.finished((double) (shard.nowMillis() - move.sinceMillis), WANTED_MILLIS);
             } else {

@@ -7,12 +7,26 @@ package io.streamlift.protocol.registry;
  * @param paced false if the operator asked for copying that ignores foreground latency
  * @param streamsLeft how many this node has yet to move for a wave or for repair, as far as they have been counted
  * @param millisLeft the time for that, or 0 if there is no deadline
+ * @param mostOpenMoves how many moves the node may have open for all waves together, or for repair, or {@link #NO_LIMIT}
  */
-public record Job(long id, Kind kind, long capBytesPerSecond, boolean paced, long streamsLeft, long millisLeft) {
+public record Job(
+        long id,
+        Kind kind,
+        long capBytesPerSecond,
+        boolean paced,
+        long streamsLeft,
+        long millisLeft,
+        int mostOpenMoves) {
+    public static final int NO_LIMIT = 0;
+
     public static final Job NONE = new Job(0, Kind.FINISH, 0, true);
 
     public Job(long id, Kind kind, long capBytesPerSecond, boolean paced) {
         this(id, kind, capBytesPerSecond, paced, 0, 0);
+    }
+
+    public Job(long id, Kind kind, long capBytesPerSecond, boolean paced, long streamsLeft, long millisLeft) {
+        this(id, kind, capBytesPerSecond, paced, streamsLeft, millisLeft, NO_LIMIT);
     }
 
     /** What the streams of a job need, most urgent first. */

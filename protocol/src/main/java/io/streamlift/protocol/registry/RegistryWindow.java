@@ -36,6 +36,9 @@ public final class RegistryWindow {
     private long beganMillis = Long.MIN_VALUE / 2;
     private long restsUntilMillis = Long.MIN_VALUE;
 
+    /** Whether the last request failed. */
+    private boolean failed;
+
     /** Takes the round trip of a heartbeat, and about how many loops the cluster has. */
     public void heartbeatAnswered(long afterMillis, int loops) {
         heartbeatMillis =
@@ -59,15 +62,20 @@ public final class RegistryWindow {
     /** Takes the round trip of a request, before its steps end. */
     public void answeredAfter(long millis) {
         answerMillis = millis;
+        failed = false;
     }
 
     public void stepEnded() {
-        window.finished((double) answerMillis, heartbeatMillis + WANTED_QUEUE_MILLIS);
+        if (failed) {
+            window.abandoned();
+        } else {
+            window.finished((double) answerMillis, heartbeatMillis + WANTED_QUEUE_MILLIS);
+        }
     }
 
     /** Notes that a request was refused or given up on. */
     public void failedAt(long nowMillis) {
-        answeredAfter(Long.MAX_VALUE);
+        failed = true;
         if (2 * window.open() >= least) {
             restsUntilMillis = nowMillis + REST_MILLIS;
         }

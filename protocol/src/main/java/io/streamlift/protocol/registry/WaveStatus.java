@@ -24,6 +24,9 @@ public record WaveStatus(
         long startedMillis,
         long endedMillis,
         String obstacle) {
+    /** Is part of the obstacle of a wave that waits for another, and whose own rate so says nothing of when it will end. */
+    public static final String TAKEN_OVER = "a later wave has taken them over";
+
     /** The request that started it. */
     public enum Kind {
         UPGRADE,

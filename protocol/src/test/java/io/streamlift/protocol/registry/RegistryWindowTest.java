@@ -9,24 +9,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RegistryWindowTest {
     private final RegistryWindow window = new RegistryWindow();
 
+    /** Behind a queue it settles at its least size, divided by the share of a round trip that is more than is wanted. */
     @ParameterizedTest
     @CsvSource({
-        "15,15,140,false,256,256",
-        "15,15,140,true,1024,1024",
-        "420,420,140,false,256,256",
-        "420,420,140,true,1024,1024",
-        "15,300,140,true,64,110",
-        "15,1000,140,false,64,80",
-        "15,1000,5000,true,6,8"
+        "15,15,140,false,256",
+        "15,15,140,true,1024",
+        "420,420,140,false,256",
+        "420,420,140,true,1024",
+        "15,300,140,true,103",
+        "15,1000,140,false,72",
+        "15,1000,5000,true,6"
     })
     void itNarrowsForAQueueAndNotForDistance(
-            long heartbeatMillis, long answerMillis, int loops, boolean hurried, int least, int most) {
+            long heartbeatMillis, long answerMillis, int loops, boolean hurried, int steps) {
         for (int round = 0; round < 50; round++) {
             window.heartbeatAnswered(heartbeatMillis, loops);
             answer(fill(hurried, 0), answerMillis);
         }
 
-        assertThat(fill(hurried, 0)).isBetween(least, most);
+        assertThat(fill(hurried, 0)).isEqualTo(steps);
     }
 
     @Test
@@ -38,7 +39,8 @@ class RegistryWindowTest {
         end(refused);
 
         assertThat(fill(true, 900)).isZero();
-        assertThat(fill(true, 1_100)).isBetween(1, refused * 3 / 5);
+        assertThat(refused).isEqualTo(1_024);
+        assertThat(fill(true, 1_100)).isBetween(64, refused / 2);
     }
 
     @Test
@@ -46,7 +48,7 @@ class RegistryWindowTest {
         widen();
         window.heartbeatAnswered(15, 5_000);
 
-        assertThat(5_000 * fill(true, 60_000)).isBetween(5_000, 32_768);
+        assertThat(fill(true, 60_000)).isEqualTo(32_768 / 5_000);
     }
 
     private void widen() {

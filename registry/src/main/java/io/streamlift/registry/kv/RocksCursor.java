@@ -15,6 +15,7 @@ final class RocksCursor implements Cursor {
     private final ReadOptions options;
     private final RocksIterator iterator;
     private boolean started;
+    private boolean ended;
 
     RocksCursor(RocksDB db, ColumnFamilyHandle family, byte[] from, byte @Nullable [] toExclusive) {
         lower = new Slice(from);
@@ -31,7 +32,7 @@ final class RocksCursor implements Cursor {
         if (!started) {
             started = true;
             iterator.seekToFirst();
-        } else if (!iterator.isValid()) {
+        } else if (ended) {
             return false;
         } else {
             iterator.next();
@@ -39,6 +40,7 @@ final class RocksCursor implements Cursor {
         if (iterator.isValid()) {
             return true;
         }
+        ended = true;
         try {
             iterator.status();
             return false;

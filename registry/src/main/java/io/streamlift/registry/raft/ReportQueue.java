@@ -20,9 +20,9 @@ final class ReportQueue implements AutoCloseable {
     private static final int QUEUED_REPORTS = 4_096;
 
     /** Commands are left this many times as long as a report took. */
-    private static final int REST_FACTOR = 4;
+    private static final int REST_FACTOR = 9;
 
-    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final ExecutorService thread = SeparateQueries.pool("registry-report-", 1, QUEUED_REPORTS);
 

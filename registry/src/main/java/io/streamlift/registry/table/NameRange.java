@@ -46,4 +46,9 @@ public record NameRange(byte[] from, byte[] toExclusive) {
     public boolean contains(StreamName name) {
         return Arrays.compareUnsigned(from, name.utf8()) <= 0 && Arrays.compareUnsigned(name.utf8(), toExclusive) < 0;
     }
+
+    public boolean covers(NameRange other) {
+        return Arrays.compareUnsigned(from, other.from) <= 0
+                && Arrays.compareUnsigned(other.toExclusive, toExclusive) <= 0;
+    }
 }

@@ -1,7 +1,6 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.KeyValueStore;
 import java.util.HashMap;
 import java.util.List;
@@ -13,11 +12,6 @@ import org.jspecify.annotations.Nullable;
  * which does no harm as long as {@link RecordTable} still has the newer rows in memory, and it checks that.
  */
 public final class ReadAhead {
-    /** Opening a scan costs about two reads, and each row of it about a sixteenth of one. */
-    private static final int MIN_FOR_A_SCAN = 4;
-
-    private static final int ROWS_A_READ = 16;
-
     final RecordTable table;
 
     /** How many commands that table had finished before anything was read. */
@@ -36,10 +30,10 @@ public final class ReadAhead {
         rows.computeIfAbsent(stream, _ -> RecordTable.rowIn(store, stream));
     }
 
-    /** For streams of one of the node's jobs. They lie close together among its copies, where a short scan finds them. */
+    /** For streams of one of the node's jobs, which mostly lie among its copies. */
     public void readOfNode(int node, List<StreamName> streams) {
-        if (streams.size() >= MIN_FOR_A_SCAN) {
-            scan(node, streams.stream().sorted().toList());
+        if (!streams.isEmpty()) {
+            table.copies.read(node, streams.stream().sorted().toList(), commands, rows);
         }
         streams.forEach(this::read);
     }
@@ -47,24 +41,5 @@ public final class ReadAhead {
     @Nullable
     Row get(StreamName stream) {
         return rows.get(stream);
-    }
-
-    private void scan(int node, List<StreamName> wanted) {
-        try (Cursor cursor = store.forward(
-                RecordTable.BY_NODE,
-                Keys.ofNode(node, wanted.getFirst().utf8()),
-                Keys.ofNode(node, Keys.after(wanted.getLast())))) {
-            int next = 0;
-            for (int seen = 0; next < wanted.size() && seen < ROWS_A_READ * (next + 2) && cursor.next(); seen++) {
-                byte[] key = cursor.key();
-                for (int order;
-                        next < wanted.size() && (order = Keys.compareName(key, wanted.get(next))) >= 0;
-                        next++) {
-                    if (order == 0) {
-                        rows.put(wanted.get(next), Row.decode(cursor.value()));
-                    }
-                }
-            }
-        }
     }
 }

@@ -75,6 +75,16 @@ public final class RecordCounts {
         return sum;
     }
 
+    /** Stops at the first shape that has records and passes the test. */
+    public boolean any(Predicate<Shape> test) {
+        for (Map.Entry<Shape, Count> entry : counts.entrySet()) {
+            if (entry.getValue().value > 0 && test.test(entry.getKey())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public void forEach(ObjLongConsumer<Shape> action) {
         counts.forEach((shape, count) -> {
             if (count.value > 0) {

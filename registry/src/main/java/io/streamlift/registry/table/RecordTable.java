@@ -40,6 +40,8 @@ public final class RecordTable {
         boolean visit(StreamName stream, Row row);
     }
 
+    final CopyCache copies;
+
     private final KeyValueStore store;
     private final Writes writes;
     private final MovingRows moving;
@@ -64,6 +66,7 @@ public final class RecordTable {
     RecordTable(KeyValueStore store, Writes writes, Meta meta, int movingLimit) {
         this.store = store;
         this.writes = writes;
+        copies = new CopyCache(store.withoutWaiting());
         moving = new MovingRows(meta, movingLimit, stream -> rowIn(store, stream));
     }
 
@@ -217,11 +220,15 @@ public final class RecordTable {
     void committed() {
 
         moving.committed();
+        if (!written.isEmpty()) {
+            // This command's write has begun, so the one before has landed.
+            written.getLast().forEach(row -> copies.replaced(row.formerFirst(), row.stream()));
+        }
         written.add(unwritten);
         if (written.size() > RECENT_COMMANDS) {
             written.remove().forEach(row -> recent.remove(row.stream(), row));
         }
-        commands.incrementAndGet();
+        copies.committed(commands.incrementAndGet());
         ahead = null;
         unwritten = new ArrayList<>();
     }

@@ -21,10 +21,19 @@ public final class JobBoard {
     static final long FINISH = REPAIR - 2;
     private static final long HAND_OVER = REPAIR - 3;
 
-    /** Going through this many shapes takes about 2 ms. A thousand nodes have five times as many. */
-    private static final int SHAPES_A_TICK = 2_500;
+    /** Going through this many shapes takes a millisecond or two. With more, the jobs are kept for a time in proportion. */
+    private static final int SHAPES_A_TICK = 1_000;
 
-    private static final int MAX_AGE_TICKS = 5;
+    private static final long MILLIS_A_TICK = 200;
+    private static final long MAX_AGE_MILLIS = 1_000;
+
+    /**
+     * The moves that may be open in the whole cluster. Together they are what the registry keeps in memory, and beyond that each costs it
+     * several times as much. The nodes that have such work get equal shares, so the few senders of a drain are not held back.
+     */
+    private static final int MOST_OPEN_FOR_WAVES = 150_000;
+
+    private static final int MOST_OPEN_FOR_REPAIR = 50_000;
 
     /** {@code streams} has each node's share, if the job is a wave or repair. */
     private record Posting(Job job, BitSet nodes, Map<Integer, Long> streams) {
@@ -37,7 +46,7 @@ public final class JobBoard {
             streams.merge(worker, count, Long::sum);
         }
 
-        Job jobOf(int node) {
+        Job jobOf(int node, int mostOpenMoves) {
             return streams.isEmpty()
                     ? job
                     : new Job(
@@ -46,14 +55,17 @@ public final class JobBoard {
                             job.capBytesPerSecond(),
                             job.paced(),
                             streams.getOrDefault(node, 0L),
-                            job.millisLeft());
+                            job.millisLeft(),
+                            mostOpenMoves);
         }
     }
 
     private final Tables tables;
     private final Waves waves;
     private @Nullable List<Posting> postings;
-    private int ageTicks;
+    private long postedMillis;
+    private int shareForWaves;
+    private int shareForRepair;
 
     public JobBoard(Tables tables, Waves waves) {
         this.tables = tables;
@@ -62,11 +74,12 @@ public final class JobBoard {
 
     public void invalidate() {
         postings = null;
-        ageTicks = 0;
     }
 
+    /** It goes by the time, since ticks come without pause while a wave is being counted. */
     public void tick() {
-        if (++ageTicks >= Math.min(MAX_AGE_TICKS, tables.census.shapes() / SHAPES_A_TICK)) {
+        if (tables.globals.nowMillis - postedMillis
+                >= Math.min(MAX_AGE_MILLIS, tables.census.shapes() / SHAPES_A_TICK * MILLIS_A_TICK)) {
             invalidate();
         }
     }
@@ -75,11 +88,23 @@ public final class JobBoard {
     public List<Job> jobsOf(int node) {
         if (postings == null) {
             postings = post();
+            postedMillis = tables.globals.nowMillis;
+            shareForWaves = shareOf(MOST_OPEN_FOR_WAVES, postings, Job.Kind.WAVE);
+            shareForRepair = shareOf(MOST_OPEN_FOR_REPAIR, postings, Job.Kind.REPAIR);
         }
         return postings.stream()
                 .filter(posting -> posting.nodes().get(node))
-                .map(posting -> posting.jobOf(node))
+                .map(posting ->
+                        posting.jobOf(node, posting.job().kind() == Job.Kind.REPAIR ? shareForRepair : shareForWaves))
                 .toList();
+    }
+
+    private int shareOf(int most, List<Posting> all, Job.Kind kind) {
+        BitSet workers = new BitSet();
+        all.stream().filter(posting -> posting.job().kind() == kind).forEach(posting -> workers.or(posting.nodes()));
+        return tables.globals.hasFourthVersion()
+                ? Math.max(1, most / Math.max(1, workers.cardinality()))
+                : Job.NO_LIMIT;
     }
 
     private List<Posting> post() {

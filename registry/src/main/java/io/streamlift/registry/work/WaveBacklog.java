@@ -3,6 +3,7 @@ package io.streamlift.registry.work;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
@@ -37,6 +38,19 @@ final class WaveBacklog {
         return wave.kind == Kind.DRAIN
                 ? tables.census.sum(shape -> shape.lists(wave.drained) && test.test(shape))
                 : wave.pending.sum(test);
+    }
+
+    long remaining(Wave wave) {
+        return wave.kind == Kind.DRAIN ? remaining(wave, _ -> true) : wave.pending.total();
+    }
+
+    boolean hasAnyAlive(Wave wave) {
+        return wave.kind == Kind.DRAIN ? remaining(wave, this::isAlive) > 0 : wave.pending.any(this::isAlive);
+    }
+
+    /** {@link #shortOfGoal} of every shape, in one pass over them. */
+    long shortOfGoal(Wave wave) {
+        return remaining(wave) + wave.overruled.total() + wave.reached.sum(awaitsRepair(wave));
     }
 
     /** Besides the streams that the wave has yet to move, counts those that it must leave to a later wave or to repair. */
@@ -78,9 +92,11 @@ final class WaveBacklog {
     /** Repair spreads no stream over the zones during a rebalance, so that cannot wait for it. */
     private Predicate<Shape> awaitsRepair(Wave wave) {
         Zones zones = new Zones(tables.nodes, waves);
-        return shape -> isAlive(shape)
-                && (shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0
-                        || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape)));
+        boolean anyRetired = isAnyNodeRetired();
+        return shape ->
+                ((anyRetired && shape.quorum().count(id -> tables.nodes.get(id).isRetired()) > 0)
+                                || (wave.kind == Kind.UPGRADE && zones.isCrowded(shape)))
+                        && isAlive(shape);
     }
 
     /** Whether a later upgrade is taking streams that it took over to the factor that the earlier one wanted, and has the nodes for it. */
@@ -101,5 +117,10 @@ final class WaveBacklog {
 
     boolean isAlive(Shape shape) {
         return !tables.nodes.isLost(shape.quorum());
+    }
+
+    /** If none is, no stream is lost or needs a recovery. */
+    boolean isAnyNodeRetired() {
+        return tables.nodes.all().stream().anyMatch(NodeEntry::isRetired);
     }
 }

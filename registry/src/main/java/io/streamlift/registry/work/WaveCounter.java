@@ -37,13 +37,35 @@ final class WaveCounter {
             return;
         }
         upgrade.sweepsNode = upgrade.spec.selection().node() != null;
-        boolean sparesAny = upgrade.sparesTheFeed() && tables.feed.setting().id() != 0;
-        if (upgrade.spec.selection().equals(Selection.EVERYTHING) && !sparesAny && !wouldAmendAny(upgrade)) {
+
+        if (upgrade.spec.selection().equals(Selection.EVERYTHING) && !sparesAny(upgrade) && !wouldAmendAny(upgrade)) {
             tables.census.forEach((shape, count) ->
                     (upgrade.isShortOfUpgrade(shape) ? upgrade.pending : upgrade.reached).add(shape, count));
             upgrade.selected = tables.census.total();
             upgrade.counted = true;
         }
+    }
+
+    /** Corrects the counts of the earlier upgrades that a new one overlaps. One that it takes over whole needs no sweep for that. */
+    void makeWayFor(Wave upgrade) {
+        Predicate<Wave> isTakenOver = earlier -> tables.globals.hasFourthVersion()
+                && upgrade.spec.selection().node() == null
+                && !sparesAny(upgrade)
+                && upgrade.range.covers(earlier.range);
+        for (Wave earlier : waves.active()) {
+            if (earlier.kind == Kind.UPGRADE && isTakenOver.test(earlier)) {
+                earlier.pending.forEach(earlier.overruled::add);
+                earlier.pending.clear();
+                waves.touch(earlier);
+            }
+        }
+        recount(earlier -> earlier.kind == Kind.UPGRADE
+                && !isTakenOver.test(earlier)
+                && !earlier.range.intersect(upgrade.range).isEmpty());
+    }
+
+    private boolean sparesAny(Wave upgrade) {
+        return upgrade.sparesTheFeed() && tables.feed.setting().id() != 0;
     }
 
     /** Has the active waves that pass the test count afresh. */

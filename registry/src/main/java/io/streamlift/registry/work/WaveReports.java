@@ -49,17 +49,15 @@ public final class WaveReports {
     }
 
     public WaveStatus status(Wave wave) {
-        long left = wave.isActive() ? waves.backlog.shortOfGoal(wave, _ -> true) : wave.shortAtEnd;
-        long lost = wave.isActive()
-                ? waves.backlog.shortOfGoal(wave, shape -> nodes.isLost(shape.quorum()))
-                : wave.lostAtEnd;
+        long left = wave.isActive() ? waves.backlog.shortOfGoal(wave) : wave.shortAtEnd;
+        long lost = wave.isActive() ? countIfAnyRetired(wave, shape -> nodes.isLost(shape.quorum())) : wave.lostAtEnd;
         long selected = Math.max(wave.selected, left);
         List<String> obstacles = wave.isActive() ? obstacles(wave) : new ArrayList<>();
         long overruled = wave.state == WaveStatus.State.OVERRULED
                 ? left - lost
                 : wave.overruled.sum(shape -> !nodes.isLost(shape.quorum()));
         if (overruled > 0) {
-            obstacles.add(overruled + " streams are short of its goal, and a later wave has taken them over");
+            obstacles.add(overruled + " streams are short of its goal, and " + WaveStatus.TAKEN_OVER);
         }
         long unsaved = wave.kind == WaveStatus.Kind.DRAIN && wave.state != WaveStatus.State.CANCELLED
                 ? tables.drops.countExcluded(wave.drained)
@@ -162,9 +160,12 @@ public final class WaveReports {
         Targets targets = new Targets(nodes, waves);
         Predicate<Shape> waits =
                 shape -> targets.worker(shape.quorum()) == NodeList.NOBODY && !nodes.needsRecovery(shape.quorum());
-        long unverified = waves.backlog.remaining(
-                wave,
-                shape -> nodes.awaitsTestimony(shape.quorum()) && shape.quorum().all(nodes::isUp));
+        long unverified = nodes.all().stream().noneMatch(NodeEntry::awaitsTestimony)
+                ? 0
+                : waves.backlog.remaining(
+                        wave,
+                        shape -> nodes.awaitsTestimony(shape.quorum())
+                                && shape.quorum().all(nodes::isUp));
         if (unverified > 0) {
             obstacles.add(unverified + " streams wait for the witnesses of "
                     + names(nodes, node -> node.isUp() && node.awaitsTestimony())
@@ -211,7 +212,7 @@ public final class WaveReports {
             obstacles.add("these count as down, since they crash soon after each start: " + looping);
         }
 
-        long stranded = waves.backlog.shortOfGoal(wave, shape -> nodes.needsRetiredDisk(shape.quorum()));
+        long stranded = countIfAnyRetired(wave, shape -> nodes.needsRetiredDisk(shape.quorum()));
         if (stranded > 0) {
             obstacles.add(
                     stranded + " streams need the disk of a retired node, and wait for `streamlift stream recover`");
@@ -229,6 +230,11 @@ public final class WaveReports {
             obstacles.add("streams that belong on these nodes wait until they are up and have room: " + awaited);
         }
         return obstacles;
+    }
+
+    /** Commands wait for a report, so it leaves out each pass over the shapes that can find nothing. */
+    private long countIfAnyRetired(Wave wave, Predicate<Shape> test) {
+        return waves.backlog.isAnyNodeRetired() ? waves.backlog.shortOfGoal(wave, test) : 0;
     }
 
     /** A node can take no new copy of a stream beside one that has left. */

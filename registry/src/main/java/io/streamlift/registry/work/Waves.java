@@ -94,8 +94,7 @@ public final class Waves {
     public List<Timeline.Progress> progress() {
         return active.stream()
                 .filter(wave -> wave.counted && wave.state == State.RUNNING)
-                .map(wave ->
-                        new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave, _ -> true))))
+                .map(wave -> new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave))))
                 .toList();
     }
 
@@ -155,10 +154,9 @@ public final class Waves {
                 new Wave(++tables.globals.lastWaveId, token, kind, spec, drained, tables.globals.wallMillis, tables);
         if (kind == Kind.DRAIN) {
             wave.counted = true;
-            wave.selected = backlog.remaining(wave, _ -> true);
+            wave.selected = backlog.remaining(wave);
         } else if (kind == Kind.UPGRADE) {
-            counter.recount(other -> other.kind == Kind.UPGRADE
-                    && !other.range.intersect(wave.range).isEmpty());
+            counter.makeWayFor(wave);
         }
         if (!spec.onto().isEmpty()) {
             wave.chosen = all.values().stream()
@@ -181,7 +179,7 @@ public final class Waves {
         wave.state = state;
         dirty.add(wave);
         if (!wave.isActive()) {
-            wave.shortAtEnd = backlog.shortOfGoal(wave, _ -> true);
+            wave.shortAtEnd = backlog.shortOfGoal(wave);
             wave.lostAtEnd = backlog.shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
             wave.windingDown = state == State.CANCELLED || movers().contains(wave.id);
             wave.tallies().forEach(RecordCounts::clear);
@@ -363,8 +361,8 @@ public final class Waves {
         counter.tick();
         // The latest first, since an earlier one may wait for it.
         for (Wave wave : List.copyOf(active).reversed()) {
-            if (wave.counted && backlog.remaining(wave, backlog::isAlive) == 0 && backlog.awaitingRepair(wave) == 0) {
-                if (wave.overruled.sum(backlog::isAlive) == 0) {
+            if (wave.counted && !backlog.hasAnyAlive(wave) && backlog.awaitingRepair(wave) == 0) {
+                if (!wave.overruled.any(backlog::isAlive)) {
                     setState(wave, State.DONE);
                 } else if (active.stream().noneMatch(later -> backlog.mayFinish(later, wave))) {
                     setState(wave, State.OVERRULED);

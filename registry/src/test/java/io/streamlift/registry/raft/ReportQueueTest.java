@@ -59,7 +59,7 @@ class ReportQueueTest {
                 })
                 .join();
 
-        assertThat(restNanos).hasValueGreaterThanOrEqualTo(40_000_000);
+        assertThat(restNanos).hasValueGreaterThanOrEqualTo(90_000_000);
     }
 
     private RegistryReply make() {

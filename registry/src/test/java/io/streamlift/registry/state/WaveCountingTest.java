@@ -3,6 +3,7 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.CountMoves;
 import io.streamlift.protocol.registry.AdminRequest.SetDefaultFactor;
 import io.streamlift.protocol.registry.Job;
@@ -116,5 +117,45 @@ class WaveCountingTest {
         }
 
         assertThat(scene.wave(earlier).counted()).isFalse();
+    }
+
+    @Test
+    void aWaveThatIsTakenOverWholeKeepsItsCounts() {
+        Scene scene = new Scene(4);
+        List<StreamName> streams = scene.createAtHome("s", 10);
+        scene.createAtHome("t", 5);
+        long earlier = scene.startWave(WaveSpec.of(Selection.ofPrefix("s"), 3));
+        scene.tick();
+        streams.subList(0, 4).forEach(stream -> scene.move(stream, 1, 2, 3));
+
+        scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+
+        assertThat(scene.wave(earlier))
+                .extracting(WaveStatus::counted, WaveStatus::selected, WaveStatus::upgraded)
+                .containsExactly(true, 10L, 4L);
+        assertThat(scene.wave(earlier).obstacle())
+                .isEqualTo("6 streams are short of its goal, and " + WaveStatus.TAKEN_OVER);
+        scene.settle();
+        assertThat(scene.wave(earlier))
+                .extracting(WaveStatus::state, WaveStatus::upgraded)
+                .containsExactly(WaveStatus.State.DONE, 10L);
+    }
+
+    @Test
+    void theNodesThatHaveWorkShareTheClustersOpenMoves() {
+        Scene scene = new Scene(6);
+        scene.createAtHome("s", 200);
+
+        long ofOne = scene.startWave(WaveSpec.of(Selection.ofNode("n4"), 3));
+        scene.tick();
+        assertThat(scene.beat(scene.node(4)).jobs())
+                .extracting(Job::mostOpenMoves)
+                .containsExactly(150_000);
+
+        scene.ask(new AdminRequest.CancelWave(ofOne));
+        scene.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        assertThat(scene.beat(scene.node(4)).jobs())
+                .extracting(Job::mostOpenMoves)
+                .containsExactly(25_000);
     }
 }

@@ -183,7 +183,7 @@ class AdministrationTest {
                 "wave start --prefix private/ --factor 2 --dry-run",
                 "wave start --prefix private/ --factor 2 --watch",
                 "wave list",
-                 "cluster versions",
+                "cluster versions",
                 "node list",
                 "stream info private/1",
                 "stream list --degraded",

@@ -12,6 +12,7 @@ import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RebuildStep;
@@ -89,6 +90,7 @@ public final class SimRegistry {
     private int rebuilds;
     private long lagNanos;
     private long slownessNanos;
+    private int openMovesOfEach = Job.NO_LIMIT;
     private final Map<Integer, Duration> heartbeatDelays = new HashMap<>();
     private final Map<Integer, Duration> nextAnswerDelays = new HashMap<>();
     private final Set<Integer> awaitingAnswers = new HashSet<>();
@@ -268,6 +270,11 @@ public final class SimRegistry {
     /** Lets lookups be this stale, and some commands take this long to commit. */
     public void lagBy(Duration lag) {
         lagNanos = lag.toNanos();
+    }
+
+    /** Gives each node this share of the cluster's open moves, as if thousands of others had work too. */
+    public void shareOpenMoves(int each) {
+        openMovesOfEach = each;
     }
 
     /** Makes every change of records take this much longer to commit, with nothing else amiss. */
@@ -467,10 +474,41 @@ public final class SimRegistry {
 
     private void commit(RegistryRequest request, Consumer<RegistryReply> respond) {
         if (running) {
-            respond.accept(encoded(ask(request)));
+            respond.accept(encoded(withShareOfOpenMoves(ask(request))));
         } else if (dice.chance(0.5)) {
             uncommitted.add(() -> commit(request, respond));
         }
+    }
+
+    private RegistryReply withShareOfOpenMoves(RegistryReply reply) {
+        if (openMovesOfEach == Job.NO_LIMIT || !(reply instanceof RegistryReply.Pulse pulse)) {
+            return reply;
+        }
+        List<Job> jobs = pulse.jobs().stream()
+                .map(job -> new Job(
+                        job.id(),
+                        job.kind(),
+                        job.capBytesPerSecond(),
+                        job.paced(),
+                        job.streamsLeft(),
+                        job.millisLeft(),
+                        Math.min(openMovesOfEach, job.mostOpenMoves())))
+                .toList();
+        return new RegistryReply.Pulse(
+                pulse.registryPosition(),
+                pulse.tokensVersion(),
+                pulse.rollout(),
+                jobs,
+                pulse.probe(),
+                pulse.view(),
+                pulse.sought(),
+                pulse.panel(),
+                pulse.inquiries(),
+                pulse.heardBeat(),
+                pulse.heardPosition(),
+                pulse.disk(),
+                pulse.clusterVersion(),
+                pulse.feed());
     }
 
     private RegistryReply query(RegistryRequest request) {

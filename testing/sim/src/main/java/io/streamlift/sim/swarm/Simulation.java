@@ -83,6 +83,7 @@ public final class Simulation {
         Eraser eraser = new Eraser(cluster, mix, load, seed);
         Indexer indexer = new Indexer(cluster, mix, seed);
         MaintenanceWindows windows = new MaintenanceWindows(cluster, mix, seed);
+        shareOpenMovesInSomeSeeds(cluster, seed);
         Maintenance maintenance = new Maintenance(cluster, mix, load, operator.spare());
         Vouches vouches = new Vouches(cluster, mix, load, seed);
         RegistryLoss registryLoss = new RegistryLoss(cluster, mix, load, indexer, seed);
@@ -223,5 +224,13 @@ public final class Simulation {
                 memoryBytes,
                 mix.maxEventBytes() <= TINY_JOURNAL_EVENT_BYTES && dice.chance(0.8),
                 shards % 2 == 1);
+    }
+
+    /** The dice are not the world's, so that the other seeds run as they would without this. */
+    private static void shareOpenMovesInSomeSeeds(SimulatedCluster cluster, long seed) {
+        Dice own = new Dice(seed ^ 0x09E4_0000_0000L);
+        if (own.chance(0.15)) {
+            cluster.registry().shareOpenMoves(own.between(8, 64));
+        }
     }
 }

@@ -12,16 +12,20 @@ import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
  * One pretend node's pass over a job. Like a loop of a real node, it has one request under way, with the promotions that are due and as
- * many new plans as its {@link RegistryWindow} allows. Its copies take no time.
+ * many new plans as its {@link RegistryWindow} allows. It takes those target by target, from the thousands of streams that it has waiting. Its copies take no time.
  */
 final class PretendMover {
     private static final int PAGE = 512;
+    private static final int HUNGRY_BELOW = 4_096;
+    private static final int STARTS_IN_A_ROW = 32;
     private static final long FULL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final PretendLink link;
@@ -29,7 +33,11 @@ final class PretendMover {
     private final Ledger ledger;
     private final Job job;
     private final RegistryWindow window = new RegistryWindow();
-    private final Queue<WorkItem> waiting = new ArrayDeque<>();
+    /** By target. The first has its turn. */
+    private final LinkedHashMap<NodeList, Queue<WorkItem>> routes = new LinkedHashMap<>();
+
+    private int waiting;
+    private int startsInARow;
     private final List<RecordChange> due = new ArrayList<>();
 
     PretendMover(PretendLink link, PretendAgent agent, Ledger ledger, Job job) {
@@ -44,9 +52,12 @@ final class PretendMover {
         do {
             Work page = link.insist(
                     new NodeRequest.FindWork(agent.id(), job.id(), after, PAGE, NodeList.EMPTY), Work.class);
-            waiting.addAll(page.items());
+            page.items()
+                    .forEach(item -> routes.computeIfAbsent(item.target(), _ -> new ArrayDeque<>())
+                            .add(item));
+            waiting += page.items().size();
             after = page.resumeAfter();
-            while (waiting.size() > (after == null ? 0 : PAGE / 2) && isListed()) {
+            while (waiting > (after == null ? 0 : HUNGRY_BELOW) && isListed()) {
                 plan();
                 send();
             }
@@ -63,12 +74,24 @@ final class PretendMover {
 
     private void plan() {
         window.heartbeatAnswered(agent.heartbeatMillis(), ledger.boots.size());
-        while (!waiting.isEmpty() && !window.isFull(false, nowMillis())) {
-            WorkItem item = waiting.remove();
+        while (waiting > 0 && !window.isFull(false, nowMillis())) {
+            WorkItem item = nextItem();
             int confirmed = ledger.epochOf(Ledger.indexOf(item.stream()));
             ledger.expect(item.stream(), agent.id(), item.record(), confirmed, Ledger.CREATED);
             add(new RecordChange.Plan(item.stream(), Ledger.CREATED, item.target(), job.id()));
         }
+    }
+
+    private WorkItem nextItem() {
+        Map.Entry<NodeList, Queue<WorkItem>> route = routes.firstEntry();
+        WorkItem item = route.getValue().remove();
+        waiting--;
+        if (route.getValue().isEmpty()) {
+            routes.remove(route.getKey());
+        } else if (++startsInARow % STARTS_IN_A_ROW == 0) {
+            routes.putLast(route.getKey(), route.getValue());
+        }
+        return item;
     }
 
     private void add(RecordChange step) {
