@@ -79,6 +79,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A digest of the registry's state](registry-digest.md)
 - [A registry for 5,000 nodes](registry-scale.md)
 - [100,000 moves a second](registry-moves.md)
+- [What a move costs among 38 million records](cost-of-a-move.md)
 - [A node's peers must not grow with the cluster](few-peers.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)

@@ -35,7 +35,9 @@ With a clock that the test keeps, the pipeline reaches 24 before commits of 30 m
 In its test the window stays at 256, or at 1,024 with a deadline, for such a registry. Its gain by itself in a real wave has not been measured.
 
 The least window is the loop's share of 32,768 steps, which is 6 among 5,000 loops and was 64. Together the loops then have about that many steps waiting, and 100 ms of the registry's work, where it refuses above 131,072.
-A route begins with a quarter of that many open moves. So the cluster has a few open moves for each route, and those that it finishes in 2 s. A fixed share of 200,000 was not built, since it would slow the lone sender of a drain. `bench registry` has not been run with 5,000 nodes since.
+A route begins with a quarter of that many open moves. So the cluster has a few open moves for each route, and those that it finishes in 2 s. That still grows with the nodes, so the registry now gives each job's nodes equal shares of 150,000 open moves, and of 50,000 for repair. Only nodes with work count, so the lone sender of a drain is not slowed. One route takes half of a share at most.
+
+`RegistryWindow` halves when a batch fails. Its test pins each size exactly, where it had come to accept wide ranges.
 
 ## The repair's floor
 

@@ -54,7 +54,7 @@ after such a start, which was part of that time, but the runs were not repeated.
 
 ## On a machine of its own
 
-With 8 cores to itself the benchmark ran to its end unchanged; the figures are in [docs/design/registry.md](../docs/design/registry.md#measuring-it). The first four changes below were made
+With 8 cores to itself the benchmark ran to its end unchanged; the figures are in [docs/performance.md](../docs/performance.md#the-registry). The first four changes below were made
 together, so **none has a figure of its own**. Together they took a creation from 24 to 15 µs of a member's CPU. For a wave the runs differ too much to give one number.
 
 - **Compaction was over 40% of a member's CPU.** Each flush spans all names, so compacting by levels rewrote a whole level for every few flushes. RocksDB now merges runs of like
