@@ -6,9 +6,11 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Frames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +40,30 @@ final class DirectWriter {
     }
 
     /** Returns how many of the bytes the socket took. */
-    int offer(byte[] frame, int length) {
-        return length > MAX_BYTES ? 0 : send(STAGING.get().put(0, frame, 0, length), length);
+    int offer(ByteView frame) {
+        int length = frame.length();
+        return length > MAX_BYTES ? 0 : send(STAGING.get().put(0, frame.array(), 0, length), length);
+    }
+
+    /** The same for several frames, which are at most {@link #MAX_BYTES} together. */
+    int offer(List<byte[]> frames) {
+        ByteBuffer staged = STAGING.get();
+        int length = 0;
+        for (byte[] frame : frames) {
+            staged.put(length, frame);
+            length += frame.length;
+        }
+        return send(staged, length);
     }
 
     /** The same for a frame in two parts. The count includes the header. */
-    int offer(long header, byte[] payload) {
-        int length = Frames.HEADER_BYTES + payload.length;
+    int offer(long header, ByteView payload) {
+        int length = Frames.HEADER_BYTES + payload.length();
         return length > MAX_BYTES
                 ? 0
-                : send(STAGING.get().putLong(0, header).put(Frames.HEADER_BYTES, payload), length);
+                : send(
+                        STAGING.get().putLong(0, header).put(Frames.HEADER_BYTES, payload.array(), 0, payload.length()),
+                        length);
     }
 
     private int send(ByteBuffer staged, int length) {

@@ -8,6 +8,7 @@ import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.storage.NodeStorage;
@@ -28,8 +29,8 @@ import java.util.function.Function;
 final class MemoryNode implements Host, Node.Listener {
     /** So small that a few seconds of appends are sealed, flushed and merged. */
     private static final EngineSettings STORAGE = new EngineSettings(
-            new Geometry(128, 128 << 10, 128 << 10, 2),
-            new StoreSizes(1 << 20, 64 << 10, 256 << 10, 512, 128 << 10, 4, 64 << 10, 4 << 10),
+            new Geometry(128, 128 << 10, 128 << 10, 2, Long.MAX_VALUE),
+            new StoreSizes(1 << 20, 1 << 20, 64 << 10, 256 << 10, 512, 128 << 10, 4, 64 << 10, 4 << 10),
             UpkeepTimes.BRIEF,
             256 << 10,
             5_000,
@@ -118,7 +119,8 @@ final class MemoryNode implements Host, Node.Listener {
     }
 
     @Override
-    public void send(NodeInfo peer, byte[] frame) {
+    public void send(NodeInfo peer, ByteView lent) {
+        ByteView frame = ByteView.of(lent.copy());
         after(Timeline.HOP_MICROS, () -> {
             MemoryNode receiver = network.get(peer.address());
             if (receiver != null && receiver.isServing()) {
@@ -130,7 +132,7 @@ final class MemoryNode implements Host, Node.Listener {
     }
 
     @Override
-    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, byte[]> frame) {
+    public void sendHistory(NodeInfo peer, int bytes, Function<WireWriter, ByteView> frame) {
         execute(() -> send(peer, frame.apply(new WireWriter())));
     }
 

@@ -2,6 +2,7 @@ package io.streamlift.storage.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.storage.ShuffledTasks;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
@@ -13,7 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class JournalTest {
-    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
+    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2, Long.MAX_VALUE);
     private static final long SALT = 0x5a17;
 
     private final Random random = new Random(1);
@@ -154,7 +155,8 @@ class JournalTest {
     @Test
     void anEventThatImitatesAFrameIsNotReplayedFromATornTail() {
         byte[] forged = new byte[64];
-        Frames.putHeader(forged, Frames.putPiece(forged, Frames.HEADER_BYTES, new byte[] {66}, 0, 1), SALT + 1, 64);
+        Frames.putHeader(
+                forged, Frames.putPiece(forged, Frames.HEADER_BYTES, ByteView.of(new byte[] {66}), 0, 1), SALT + 1, 64);
         byte[] batch = new byte[96];
         System.arraycopy(forged, 0, batch, 32, 64);
         resume().append(batch, _ -> {});

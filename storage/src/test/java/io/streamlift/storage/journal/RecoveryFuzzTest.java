@@ -3,6 +3,7 @@ package io.streamlift.storage.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.memory.MemoryFolder;
@@ -11,7 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RecoveryFuzzTest {
-    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2);
+    private static final Geometry GEOMETRY = new Geometry(64, 256, 512, 2, Long.MAX_VALUE);
 
     /** Tries the bytes as a segment, and again with a valid header, so that they reach the parser of pieces. */
     @FuzzTest
@@ -25,9 +26,9 @@ class RecoveryFuzzTest {
     @Test
     void mutatedFramesReplayOrAreDamage() {
         byte[] frame = new byte[256];
-        int size = Frames.putPiece(frame, Frames.HEADER_BYTES, new byte[9], 4, 5);
-        size = Frames.putPiece(frame, size, new byte[3], 0, 3);
-        size = Frames.putPiece(frame, size, new byte[9], 0, 2);
+        int size = Frames.putPiece(frame, Frames.HEADER_BYTES, ByteView.of(new byte[9]), 4, 5);
+        size = Frames.putPiece(frame, size, ByteView.of(new byte[3]), 0, 3);
+        size = Frames.putPiece(frame, size, ByteView.of(new byte[9]), 0, 2);
         Frames.putHeader(frame, size, 1, 0);
         Random random = new Random(1);
         for (int i = 0; i < 3000; i++) {
