@@ -10,8 +10,8 @@ public final class RepairFloor {
     /** Replacing a lost node gets this much: 800 short streams a second, or a busy one of 1.5 GB within a minute. */
     private static final double REPAIR_FLOOR = 40 << 20;
 
-    /** With the last moves' own time, that ends a repair within 45 s. */
-    private static final long DEADLINE_MILLIS = 38_000;
+    /** On machines that lose a fifth of their time, senders ended up to 8 s after their deadline. The target is 45 s. */
+    private static final long DEADLINE_MILLIS = 34_000;
     /** What is left by then is always given this long, so the pace does not jump at the end. */
     private static final long LEAST_MILLIS = 2_000;
     /** Four times the floor's starts take a loop about a whole core. See journal/completion-windows.md. */

@@ -14,7 +14,7 @@ class RepairFloorTest {
 
     /** The busiest sender has 92,000 of a node's 790,000 replicas. */
     @ParameterizedTest
-    @CsvSource({"92000,2000,35,42", "92000,9000,35,42", "8000,2000,9,11", "400000,2000,115,130"})
+    @CsvSource({"92000,2000,31,38", "92000,9000,31,38", "8000,2000,9,11", "400000,2000,115,130"})
     void itEndsALargeRepairByTheDeadlineAndHurriesNoOtherBeyondItsBounds(
             int streams, int bytesEach, int leastSeconds, int mostSeconds) {
         assertThat(secondsToRepair(streams, bytesEach)).isBetween(leastSeconds, mostSeconds);

@@ -122,6 +122,10 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 proposer.figures());
     }
 
+    public Optional<RegistryReply> earlierAnswerTo(AdminRequest request) {
+        return state.read(registry -> registry.earlierAnswerTo(request)).flatMap(answer -> answer);
+    }
+
     public List<String> invitedMembers() {
         return state.read(Registry::invitedMembers).orElse(List.of());
     }

@@ -155,7 +155,9 @@ final class MembershipChanges {
         return alone(() -> {
             List<Peer> voters = raft.voters();
             if (!isKnown(request.name(), voters)) {
-                return reply(new Rejected("there is no registry member named '" + request.name() + "'"));
+                // The answer to a leader's own removal is easily lost.
+                return reply(registry.earlierAnswerTo(asSent)
+                        .orElseGet(() -> new Rejected("there is no registry member named '" + request.name() + "'")));
             }
             List<Peer> staying = voters.stream()
                     .filter(peer -> !peer.name().equals(request.name()))

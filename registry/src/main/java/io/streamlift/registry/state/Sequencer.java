@@ -30,6 +30,7 @@ import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TicketTable;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -109,6 +110,11 @@ final class Sequencer {
             tickets.add(delegate, new TicketTable.Used(ticket.number(), ticket.first(), digest, subject, reply));
         }
         return reply;
+    }
+
+    Optional<RegistryReply> earlierAnswerTo(Ordered request) {
+        return Optional.ofNullable(tickets.get(request.ticket().number(), digestOf(request.change())))
+                .map(TicketTable.Used::reply);
     }
 
     /** If another change has passed such a one, it meets a conflict, which tells its caller more. */

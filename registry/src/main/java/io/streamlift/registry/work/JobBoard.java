@@ -64,6 +64,7 @@ public final class JobBoard {
     private final Waves waves;
     private @Nullable List<Posting> postings;
     private long postedMillis;
+    private int calmTicks;
     private int shareForWaves;
     private int shareForRepair;
 
@@ -76,9 +77,10 @@ public final class JobBoard {
         postings = null;
     }
 
-    /** It goes by the time, since ticks come without pause while a wave is being counted. */
+    /** Ticks come without pause while a wave is being counted, so only the time tells the jobs' age then. */
     public void tick() {
-        if (tables.globals.nowMillis - postedMillis
+        calmTicks += waves.isCounting() ? 0 : 1;
+        if (Math.max(tables.globals.nowMillis - postedMillis, calmTicks * MILLIS_A_TICK)
                 >= Math.min(MAX_AGE_MILLIS, tables.census.shapes() / SHAPES_A_TICK * MILLIS_A_TICK)) {
             invalidate();
         }
@@ -89,6 +91,7 @@ public final class JobBoard {
         if (postings == null) {
             postings = post();
             postedMillis = tables.globals.nowMillis;
+            calmTicks = 0;
             shareForWaves = shareOf(MOST_OPEN_FOR_WAVES, postings, Job.Kind.WAVE);
             shareForRepair = shareOf(MOST_OPEN_FOR_REPAIR, postings, Job.Kind.REPAIR);
         }

@@ -24,6 +24,7 @@ import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryReply.Rejected;
 import io.streamlift.protocol.registry.RegistryReply.Unavailable;
 import io.streamlift.protocol.registry.RegistryReply.Work;
+import io.streamlift.protocol.registry.Ticket;
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.registry.WorkItem;
 import io.streamlift.protocol.stream.StreamName;
@@ -177,9 +178,14 @@ class RegistryServerTest {
             assertThat(members.ask(new AdminRequest.AddMember("d"))).isInstanceOf(Done.class);
             members.start("d");
             members.awaitAllVoting();
-            members.ask(new AdminRequest.RemoveMember("a"));
+            AdminRequest.RemoveMember removal = new AdminRequest.RemoveMember("a");
+            var issued = (RegistryReply.Ticketed) members.ask(new AdminRequest.Ordered(Ticket.NONE, removal));
+            AdminRequest ordered = new AdminRequest.Ordered(issued.ticket(), removal);
+            members.ask(ordered);
             members.await("a to learn that it is out", () -> !members.failures.isEmpty());
             members.assertExist("s", 60);
+            assertThat(members.ask(ordered)).as("a repeat").isInstanceOf(Done.class);
+            assertThat(members.ask(removal)).isInstanceOf(Rejected.class);
             assertThat(members.status().members())
                     .extracting(MemberStatus::name)
                     .containsExactly("d");
