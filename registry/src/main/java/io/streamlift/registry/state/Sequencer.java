@@ -30,6 +30,7 @@ import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TicketTable;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 
@@ -111,6 +112,11 @@ final class Sequencer {
         return reply;
     }
 
+    Optional<RegistryReply> earlierAnswerTo(Ordered request) {
+        return Optional.ofNullable(tickets.get(request.ticket().number(), digestOf(request.change())))
+                .map(TicketTable.Used::reply);
+    }
+
     /** If another change has passed such a one, it meets a conflict, which tells its caller more. */
     private boolean isOrderedByVersion(Sequenced change) {
         return !tables.globals.replays(OldRule.ONE_ORDER_OF_TICKETS)
@@ -140,6 +146,8 @@ final class Sequencer {
     private static String subjectOf(Sequenced change) {
         return switch (change) {
             case SetDefaultFactor _ -> "the default factor";
+            case AdminRequest.SetFactorDefault set ->
+                "the default factor under '" + set.wanted().prefix() + "'";
             case SetGracePeriod _ -> "the grace period";
             case AdminRequest.LimitToken limit -> "the limits of token " + limit.id();
             case AdminRequest.EnableFeed _, AdminRequest.DisableFeed _ -> "the feed";
@@ -158,9 +166,14 @@ final class Sequencer {
         };
     }
 
+    /** A member of the third release does not read whether a wave is for existing streams only, and may have stored the digest. */
     private static UUID digestOf(Sequenced change) {
         WireWriter out = new WireWriter();
-        RegistryCodec.writeRequest(change, out);
+        RegistryCodec.writeRequest(
+                change instanceof StartWave(UUID token, var spec)
+                        ? new StartWave(token, spec.withExistingOnly(false))
+                        : change,
+                out);
         return UUID.nameUUIDFromBytes(out.toByteArray());
     }
 }
