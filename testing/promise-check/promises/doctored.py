@@ -34,6 +34,7 @@ def true_record():
         "listing": {"t": "list", "prefix": "wave0/", "t0": 6, "t1": 6.1, "names": ["wave0/x"]}, "late listing": {"t": "list", "prefix": "wave0/", "t0": 203, "t1": 204, "names": []},
         "backup": op("saved", 6, via="backup", ev=events(0, 1, 2, 3), first=0, next=4, age=0, count=0, rev=-1, m=None, read=7), "export": op("saved", 9, via="export", ev=events(1, 2, 3)),
         "in a set": op("tail", 6, t1=7, opened=6.1, r="closed", set=True, slow=True, got=[[6.2, events(2, 3)]]) | {"from": 2},
+        "told": op("tail", 6, t1=20, opened=6.1, r="closed", set=True, slow=False, got=[[6.2, events(3)], [10.1, events(4)]], told=[[8.2, 1]]) | {"from": 3},
         "skipping": op("tail", 9, t1=9.5, via="java", opened=9.1, start=1, r="closed", got=[[9.2, events(1, 2, 3)]]) | {"from": 0},
         "default": {"t": "defaults", "via": "n1", "t0": 1, "t1": 1.1, "r": "ok", "prefix": "xdfl/", "amount": [0, 3], "exp": 0, "version": 1},
         "rival default": {"t": "defaults", "via": "n1", "t0": 1, "t1": 1.1, "r": "wrong_version", "prefix": "xdfl/", "amount": [0, 4], "exp": 0, "version": 1},
@@ -98,7 +99,8 @@ LIES += [(107, "head", {"next": 3}), (107, "heads", {"ordered": False}), (109, "
          (7, "limits", {"count": 9, "epoch": 3}), (43, "limits", {"epoch": 1}), (134, "set again", {"rev": 1}), (134, "metadata", {"rev": -1}), (134, "metadata", {"got": 2}),
          (51, "young", {"ev": ev((2, 129))}), (51, "expired", {"ev": ev((1, 128), (2, 129))}), (16, "exists", {"r": "no_such_stream"}), (82, "too late", {"r": "ok", "first": 1}),
          (136, "anew", {"exp": "stream_exists"}), (5, "emptied", {"r": "refused"}), (87, "read", {"saved": [87], "ev": ev((0, 64), (1, 128), (2, 129))}),
-         (2, "read", {"ev": ev((0, 64), (1, 128), (2, 129))}), (134, "metadata", {"rev": 7})]
+         (2, "read", {"ev": ev((0, 64), (1, 128), (2, 129))}), (134, "metadata", {"rev": 7}),
+         (163, "told", {"told": []}), (163, "told", {"told": [[8.2, 2]]}), (163, "told", {"from": 0, "got": [[9, ev((0, 64))]]}), (164, "retry", {"batch": True, "first": 5, "next": 7})]
 
 # Each of these lies just outside something that the check allows.
 LIES += [(26, "beyond the end", {"from": 1}), (26, "beyond the end", {"from": None}), (26, "beyond the end", {"t0": 1.5, "t1": 1.9}), (26, "recovery", {"streams": ["xplain/2"]}),
