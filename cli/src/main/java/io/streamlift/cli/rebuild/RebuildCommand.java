@@ -223,7 +223,8 @@ public final class RebuildCommand implements Callable<Integer> {
                         ? "."
                         : ", apart from those under the prefixes that `streamlift settings` lists."));
         export.tokens().stream()
-                .filter(token -> !token.revoked() && !token.hasExpiredAt(System.currentTimeMillis())) .forEach(token -> sentences.add(
+                .filter(token -> !token.revoked() && !token.hasExpiredAt(System.currentTimeMillis()))
+                .forEach(token -> sentences.add(
                         "Token " + token.id() + " (" + token.name() + ") works, even if it has been revoked since."));
         export.restoredPrefixes()
                 .forEach(prefix -> sentences.add("The restore under '" + prefix
