@@ -5,10 +5,8 @@ import io.streamlift.node.clock.UpgradeDoubts;
 import io.streamlift.node.replica.IdBudget;
 import io.streamlift.node.replica.LogReader;
 import io.streamlift.node.replica.LoopContext;
-import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.ReplicaCache;
 import io.streamlift.node.replica.ShardContext;
-import io.streamlift.protocol.stream.EventBlock;
 
 /** All that the search for retries may use of the shard. */
 public final class DedupContext extends LoopContext {
@@ -18,23 +16,12 @@ public final class DedupContext extends LoopContext {
     final ReplicaCache cache;
     final LogReader history;
 
-    private final ShardContext whole;
-
     public DedupContext(ShardContext whole) {
         super(whole);
-        this.whole = whole;
         idBudget = whole.idBudget;
         clock = whole.clock;
         upgrade = whole.upgrade;
         cache = whole.cache;
         history = whole.history;
-    }
-
-    long birthOf(Replica replica, long position, long stampMillis) {
-        return whole.birthOf(replica, position, stampMillis);
-    }
-
-    long birthOf(Replica replica, long position, EventBlock events, int offset) {
-        return whole.birthOf(replica, position, events, offset);
     }
 }
