@@ -52,12 +52,13 @@ public final class RowLeaders {
         StreamRecord record = rows.group(row).record();
         long end = rows.end(row);
         long idBytes = known.sizeBytes();
+        long nowMillis = shard.nowMillis();
         boolean plain = !append.isImport()
                 && append.epoch() <= record.epoch()
                 && Admission.judge(shard, record, end, append) == Admission.Verdict.ADMITTED
                 && rows.hasRoomFor(row, append.events())
                 && shard.idBudget.mayGrow(idBytes)
-                && call.ageMillis(shard.nowMillis()) < OpenRow.LOSS_MILLIS
+                && call.ageMillis(nowMillis) < OpenRow.LOSS_MILLIS
                 && mayGoOnLeading(record)
                 && RetryDetector.isSurelyNew(shard.dedup, record, known, append.events());
         if (plain) {
@@ -69,7 +70,7 @@ public final class RowLeaders {
                 opened = new OpenRow(shard, row, append.stream(), votersOf(rows.group(row)), open);
                 open.add(opened);
             }
-            opened.append(call, events);
+            opened.append(call, events, nowMillis);
         }
         return plain;
     }

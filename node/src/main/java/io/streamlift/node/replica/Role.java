@@ -1,11 +1,12 @@
 package io.streamlift.node.replica;
 
 import io.streamlift.node.log.Ballot;
+import io.streamlift.node.row.IdHolder;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.cluster.StreamRecord;
 
 /** What a replica does beyond following: in practice, leading or trying to. */
-public interface Role {
+public interface Role extends IdHolder {
     /** The replica has just taken a newer record, which may have left it out. */
     void recordChanged(StreamRecord record);
 

@@ -2,8 +2,8 @@ package io.streamlift.node.stats;
 
 import io.streamlift.protocol.registry.Traffic;
 import io.streamlift.protocol.stream.StreamName;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Counts a sample of one shard's appends by slot, so that a rebalance can keep hot streams apart. */
 public final class SlotMeter {
@@ -15,10 +15,14 @@ public final class SlotMeter {
     /** A slot with less than this is no burden to any node. */
     private static final int MIN_HOT_PER_SECOND = 50;
 
+    private static final int[] NO_SAMPLES = {};
+
     /** The same appends by stream. */
     public final AppendSampler byStream = new AppendSampler();
 
-    private final Map<Integer, Integer> samples = new HashMap<>();
+    /** By slot. A shard that takes no appends has none. */
+    private int[] samples = NO_SAMPLES;
+
     private int untilSample = SAMPLE_EVERY;
     private long windowMillis;
     private Traffic traffic = Traffic.NONE;
@@ -27,7 +31,8 @@ public final class SlotMeter {
         byStream.appended(stream);
         if (--untilSample == 0) {
             untilSample = SAMPLE_EVERY;
-            samples.merge(stream.slot(), 1, Integer::sum);
+            samples = samples.length == 0 ? new int[StreamName.SLOTS] : samples;
+            samples[stream.slot()]++;
         }
     }
 
@@ -35,13 +40,11 @@ public final class SlotMeter {
         windowMillis += elapsedMillis;
         if (windowMillis >= WINDOW_MILLIS) {
             traffic = Traffic.of(
-                    perSecond(samples.values().stream()
-                            .mapToLong(Integer::longValue)
-                            .sum()),
-                    samples.entrySet().stream()
-                            .filter(slot -> perSecond(slot.getValue()) >= MIN_HOT_PER_SECOND)
-                            .map(slot -> new Traffic.Hot(slot.getKey(), perSecond(slot.getValue()))));
-            samples.clear();
+                    perSecond(Arrays.stream(samples).asLongStream().sum()),
+                    IntStream.range(0, samples.length)
+                            .filter(slot -> perSecond(samples[slot]) >= MIN_HOT_PER_SECOND)
+                            .mapToObj(slot -> new Traffic.Hot(slot, perSecond(samples[slot]))));
+            samples = NO_SAMPLES;
             windowMillis = 0;
         }
     }
