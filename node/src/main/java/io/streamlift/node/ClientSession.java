@@ -17,7 +17,6 @@ import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +32,6 @@ public final class ClientSession {
         @Nullable
         StreamName stream() {
             return request instanceof Request.Routed routed ? routed.stream() : null;
-        }
-
-        @Nullable
-        EventBlock append() {
-            return request instanceof Request.Append append ? append.events() : null;
         }
     }
 
@@ -87,7 +81,7 @@ public final class ClientSession {
             Shard shard = shards.get(i);
             List<Received> share = byShard.get(i);
             if (!share.isEmpty()) {
-                var batch = shard.context().cache.prefetcher().expect(share, Received::stream, Received::append);
+                var batch = shard.context().cache.prefetcher().expect(share, Received::stream);
                 shard.context().host.execute(() -> serve(shard, batch, arrivedNanos, readNanos));
             }
         }

@@ -107,12 +107,6 @@ final class IdGeneration {
         return firstPage[0] + firstPage[firstPage.length / 2] + firstPage[firstPage.length - 1];
     }
 
-    /** For prefetching: reads about where the fingerprint would be. */
-    long touch(long print) {
-        long[] page = pageOf(print);
-        return page[(int) Math.unsignedMultiplyHigh(print << (1 + depthOf(page)), page.length)] + page[page.length - 1];
-    }
-
     long sizeBytes() {
         return sizeBytes;
     }

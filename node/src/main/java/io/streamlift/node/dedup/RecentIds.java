@@ -145,16 +145,6 @@ public final class RecentIds implements RowRole {
     }
 
     @Override
-    public long touchIdOf(EventBlock append) {
-        long print = printOf(append.idHigh(0), append.idLow(0));
-        long read = 0;
-        for (IdGeneration generation = current; generation != null; generation = generation.previous) {
-            read += generation.touch(print);
-        }
-        return read;
-    }
-
-    @Override
     public long idBytes() {
         return sizeBytes();
     }

@@ -98,11 +98,6 @@ final class RowTails implements RowRole, Subscription.Source, LeadershipCheck.Ta
     }
 
     @Override
-    public long touchIdOf(EventBlock append) {
-        return ids == null ? 0 : ids.touchIdOf(append);
-    }
-
-    @Override
     public long idBytes() {
         return ids == null ? 0 : ids.sizeBytes();
     }

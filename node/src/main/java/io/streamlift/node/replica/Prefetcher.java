@@ -1,9 +1,7 @@
 package io.streamlift.node.replica;
 
-import io.streamlift.node.row.IdHolder;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.node.row.RowTable;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,12 +32,9 @@ public final class Prefetcher {
     public final class Batch<T> {
         private final List<T> items;
         private final Function<T, @Nullable StreamName> streamOf;
-        private final Function<T, @Nullable EventBlock> appendOf;
         private boolean isBegun;
 
-        private Batch(
-                List<T> items, Function<T, @Nullable StreamName> streamOf, Function<T, @Nullable EventBlock> appendOf) {
-            this.appendOf = appendOf;
+        private Batch(List<T> items, Function<T, @Nullable StreamName> streamOf) {
             this.items = items;
             this.streamOf = streamOf;
         }
@@ -69,7 +64,6 @@ public final class Prefetcher {
                 StreamName stream = streamOf.apply(items.get(i));
                 if (stream != null) {
                     wanted.add(stream);
-                    appends.add(appendOf.apply(items.get(i)));
                 }
             }
         }
@@ -81,11 +75,6 @@ public final class Prefetcher {
     private final ReplicaTable table;
     private final RowTable rows;
     private final List<StreamName> wanted = new ArrayList<>();
-    /** For each of those, its events if it is a client's append, and its row or replica. */
-    private final List<@Nullable EventBlock> appends = new ArrayList<>();
-
-    private final int[] wantedRows = new int[MAX_BATCH];
-    private final @Nullable Replica[] wantedReplicas = new Replica[MAX_BATCH];
     private final List<Replica> found = new ArrayList<>();
     private int[] foundRows = new int[MIN_BATCH];
     private int rowCount;
@@ -98,14 +87,9 @@ public final class Prefetcher {
         this.rows = rows;
     }
 
-    /**
-     * For items, of which there must be some, that the caller is about to give to the loop as a task. Any thread.
-     *
-     * @param appendOf the events of an item that will be checked against the stream's ids
-     */
-    public <T> Batch<T> expect(
-            List<T> items, Function<T, @Nullable StreamName> streamOf, Function<T, @Nullable EventBlock> appendOf) {
-        Batch<T> batch = new Batch<>(items, streamOf, appendOf);
+    /** For items, of which there must be some, that the caller is about to give to the loop as a task. Any thread. */
+    public <T> Batch<T> expect(List<T> items, Function<T, @Nullable StreamName> streamOf) {
+        Batch<T> batch = new Batch<>(items, streamOf);
         if (items.size() < MAX_BATCH) {
             expected.add(batch);
         }
@@ -133,32 +117,13 @@ public final class Prefetcher {
             for (StreamName stream : wanted) {
                 sum += table.touch(stream) + rows.touchIndex(stream);
             }
-            for (int i = 0; i < wanted.size(); i++) {
-                wantedRows[i] = rows.guess(wanted.get(i));
-                wantedReplicas[i] = wantedRows[i] == RowTable.NONE ? table.guess(wanted.get(i)) : null;
-                note(wantedRows[i], wantedReplicas[i]);
+            for (StreamName stream : wanted) {
+                int row = rows.guess(stream);
+                note(row, row == RowTable.NONE ? table.guess(stream) : null);
             }
             fetchFound(false);
-            fetchIds();
         }
         wanted.clear();
-        appends.clear();
-    }
-
-    private void fetchIds() {
-        long read = sum;
-        for (int i = 0; i < wanted.size(); i++) {
-            EventBlock append = appends.get(i);
-            Replica replica = wantedReplicas[i];
-            wantedReplicas[i] = null;
-            if (append != null && append.count() > 0) {
-                IdHolder ids = replica != null
-                        ? replica.role()
-                        : wantedRows[i] == RowTable.NONE ? null : rows.role(wantedRows[i]);
-                read += ids == null ? 0 : ids.touchIdOf(append);
-            }
-        }
-        sum = read;
     }
 
     /** Fetches those that are next to be sealed. */

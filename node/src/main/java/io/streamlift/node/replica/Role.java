@@ -1,12 +1,11 @@
 package io.streamlift.node.replica;
 
 import io.streamlift.node.log.Ballot;
-import io.streamlift.node.row.IdHolder;
 import io.streamlift.node.row.RowRole;
 import io.streamlift.protocol.cluster.StreamRecord;
 
 /** What a replica does beyond following: in practice, leading or trying to. */
-public interface Role extends IdHolder {
+public interface Role {
     /** The replica has just taken a newer record, which may have left it out. */
     void recordChanged(StreamRecord record);
 

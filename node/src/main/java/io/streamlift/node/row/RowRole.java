@@ -3,7 +3,7 @@ package io.streamlift.node.row;
 import org.jspecify.annotations.Nullable;
 
 /** What a row that this node leads has kept of its leader: the ids of recent events, and perhaps tails. */
-public interface RowRole extends IdHolder {
+public interface RowRole {
     /** How many objects lie between a row and its ids. */
     int DEPTH = 3;
 
