@@ -52,3 +52,32 @@ collector: the store flushed after every 256 KiB, and so could not write more th
 A loop still spends about 10 µs on a replica's append: 2 waiting for memory, 1 in the kernel, 1 sealing, and the rest spread thinly over making,
 encoding and decoding messages. Halving it needs another shape: one acknowledgement for a whole frame, and appends to settled streams that never make a
 `Leader`. That would be a second mechanism of replication beside the one that is model-checked, and has not been built.
+
+## A later round: lending buffers, and a turn in one pass
+
+[Rows](rows.md) have since been built. A full loop then took 13.5 µs for an append over its three nodes, of 22 for all threads, and the nodes allocated 8.6 KB. No method had 3%, and most of the time was cache misses.
+
+Each of three nodes ran another variant at the same moment, with the busiest streams dealt out evenly. That cancels the noise of a shared machine, which was far larger than these gains. A figure is of one run, with five to seven windows of 4 s.
+
+| change | the loop's time |
+|---|---|
+| Frames and journal batches are lent and used again (`ByteView`). They were a fifth of all allocation. | No change: 9.2 µs a node before and after, with three loops at 220,000 appends a second. |
+| The streams of all of a turn's frames are fetched together, with the place where a row's events will go. A busy leader's followers share one copy of its new events, one callback takes note of their flush, and its buffer does not double its way up after each seal. | 4% less, in every window. These were timed together. |
+| [The place of an append's id is fetched too](variants/prefetched-ids.patch). | Under 2% less on a full loop, and nothing on three loops. It was taken out. |
+| The compiled code lies in huge pages. | No change. |
+
+Under Hearthline's load, none of them changed a loop's time by more than 1%. Events are still copied once out of a frame, since they outlive it.
+
+**Wrong guess**, for the second time: that the copies were a cost worth having. A copy of bytes that are in the cache is nearly free.
+
+**What stands in the way.** The same appends cost twice as much on a node of several loops that are not full:
+
+| loops a node | turns a second in each | the loops' µs for an append | append p50, ms |
+|---|--:|--:|--:|
+| One, full | 200 to 400 | 12 to 15 | |
+| Three, at 220,000 appends a second, 0.3 ms apart | 2,700 | 26 to 29 | 2.1 |
+| Four, at 280,000, 0.6 ms apart | 1,400 | 25 to 26 | 3.6 |
+| Four, not spaced | 6,000 to 8,500 | 29 to 30 | 1.6 to 2.4 |
+
+A loop with time to spare uses it for more and smaller turns, so its processor time says little about what it could serve. With several loops the machine's 16 virtual cores were also all in use, and every part of the profile was slower alike.
+Spacing such loops would improve the figure by a tenth or more, but only by leaving cores idle that nothing else wants, so we did not.

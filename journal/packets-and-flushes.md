@@ -70,3 +70,29 @@ So one commit ran once with the sharing and once without: the p99 was 15 to 18 m
 
 The promise check ran for five minutes of cuts, one-way links, lossy links, pauses and deaths, on four cores where it asks for six. It broke promises 12, 28, 34 and 57, and broke the same four with the sharing switched off.
 The first and third were at the cold start. The second was the known issue of a link that drops large packets, and the last was gRPC connections that nodes dropped during the faults.
+
+## A second look, for savings that make nothing wait
+
+We found none that is large. In `bench`'s load a loop's time is 27% `send`, 18% reading and decoding, and 11% sleeping and waking. Of its Java code no class has 2%.
+
+- **Bare acknowledgements between nodes** are still about a fifth of their packets. By our reading of Linux, it acknowledges at once when a read empties a socket that has had two small segments since it last sent, whatever `TCP_QUICKACK` says. Leaving a byte unread would avoid that. It was not built: it needs our own reading in place of Netty's, and with packets of 1,500 bytes most of those acknowledgements would be due anyway.
+- **Asking two witnesses, or one follower**, would save up to a third of the frames, but gives up the quicker answer. It was not tried again.
+- **Pinning each loop to a core** saved 4% of its time on a calm machine, and changed no latency. In a run with 16% stolen it took the usual p99 from 12 ms to 5. That was one run, and was not followed up.
+- **[Deliveries in rounds](deliveries-in-rounds.md)** help the appends, and save no processor time.
+
+So the aims remain a trade. These settings took turns of 0.3 s, 16 times each, under `bench`'s load at factor 3 on eight nodes. Nothing was stolen, and the load's lag p99 was at most 1.3 ms. The p99 is the median of those turns'.
+
+| turns apart, ms | flushes apart, ms | loop + journal, ms a second | packets sent | append p50 | append p99 |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 0.5 | 511 + 194 | 10,430 | 1.35 | 3.8 |
+| 0.19, as in the release | 0.5 | 490 + 187 | 9,630 | 1.57 | 3.6 |
+| 0 | 1 | 492 + 133 | 9,810 | 1.56 | 3.7 |
+| 0.35 | 0.5 | 390 + 187 | 8,670 | 1.94 | 4.0 |
+| 0.5 | 0.5 | 342 + 181 | 7,990 | 2.21 | 4.0 |
+| 0.35 | 1 | 380 + 125 | 8,290 | 2.11 | 4.4 |
+| 0.35 | 1.5 | 378 + 93 | 7,960 | 2.38 | 4.7 |
+| 0.5 | 1.5 | 326 + 93 | 7,310 | 2.69 | 5.4 |
+| 0.65 | 3 | 272 + 56 | 6,170 | 3.73 | 6.0 |
+
+The rest of `bench`'s servers take about 185 ms a second for each node, so 4,000 appends a CPU-second need a sum of 440 here. Only the last two rows have that, and their p99 is over 5 ms.
+The release's spacing accounts for 4% of these threads' time, which is about half of what [the twentieth](../docs/performance.md#a-twentieth-of-hearthline) had lost since. The rest was not found.
