@@ -8,6 +8,9 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +24,8 @@ class ConsentTest {
     @Test
     void anAppendThatWaitsForANodeEndsOnceItsCallerHasGone() throws Exception {
         AtomicReference<Consent.Answer> answer = new AtomicReference<>(Consent.Answer.GIVEN);
-        try (StreamliftClient client = StreamliftClient.connect("127.0.0.1:1")) {
+        try (ServerSocket silent = listen();
+                StreamliftClient client = connect(silent)) {
             CompletableFuture<AppendResult> result = client.withDeadline(Duration.ofSeconds(90))
                     .withConsent(() -> Objects.requireNonNull(answer.get()))
                     .append("s", List.of(Events.json("t", "{}")));
@@ -36,9 +40,10 @@ class ConsentTest {
 
     /** A worker of the feed over HTTP shares its client with requests whose senders may hang up. */
     @Test
-    void aCallThatIsMadeOnTheCoreInheritsNoConsent() {
+    void aCallThatIsMadeOnTheCoreInheritsNoConsent() throws IOException {
         AtomicReference<Consent.Answer> answer = new AtomicReference<>(Consent.Answer.GIVEN);
-        try (StreamliftClient client = StreamliftClient.connect("127.0.0.1:1")) {
+        try (ServerSocket silent = listen();
+                StreamliftClient client = connect(silent)) {
             CompletableFuture<AppendResult> abandoned = client.withDeadline(Duration.ofSeconds(90))
                     .withConsent(() -> Objects.requireNonNull(answer.get()))
                     .append("s", List.of(Events.json("t", "{}")));
@@ -53,5 +58,13 @@ class ConsentTest {
             assertThat(abandoned).succeedsWithin(Duration.ofSeconds(45));
             assertThatThrownBy(() -> own.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
         }
+    }
+
+    private static ServerSocket listen() throws IOException {
+        return new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    }
+
+    private static StreamliftClient connect(ServerSocket node) {
+        return StreamliftClient.connect("127.0.0.1:" + node.getLocalPort());
     }
 }
