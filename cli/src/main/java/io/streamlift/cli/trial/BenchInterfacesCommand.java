@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
         name = "interfaces",
         header = "Compare what reads, appends and deliveries cost through the Java client, HTTP and gRPC.",
         description =
-                "Starts three nodes at factor 3, and checks the position of every event that comes back. Takes about five minutes.")
+                "Starts three nodes at factor 3, and checks the position of every event that comes back. Takes about six minutes.")
 final class BenchInterfacesCommand extends MeasuringCommand {
     @Option(
             names = "--seconds",

@@ -47,7 +47,7 @@ class TrialTest {
         JsonNode figures = bench("interfaces --seconds 1 --subscribers 30");
         assertThat(figures.propertyNames())
                 .filteredOn(name -> name.endsWith("_per_server_cpu_second"))
-                .hasSize(12)
+                .hasSize(15)
                 .allMatch(name -> figures.get(name).asLong() > 0);
     }
 

@@ -1,5 +1,7 @@
 package io.streamlift.cli.trial.interfaces;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
@@ -81,12 +83,18 @@ public final class InterfacesTrial {
             apis.forEach((name, api) -> measure("events_read_" + name, api, this::reads, cluster, display));
             apis.forEach((name, api) ->
                     measure("appends_" + name, api, each -> appends(each, APPEND_STREAMS), cluster, display));
+            for (String name : List.of("http", "grpc")) {
+                Supplier<Api> several = () -> new SeveralCallers(requireNonNull(apis.get(name)));
+                measure("appends_" + name + "_six_callers", several, InterfacesTrial::appendsOfEach, cluster, display);
+            }
             Supplier<Api> batch = () -> new GrpcCaller(cluster, true);
             measure("appends_grpc_batch", batch, each -> appends(each, APPEND_STREAMS), cluster, display);
             measure("appends_to_one_stream_grpc_batch", batch, each -> appends(each, 1), cluster, display);
             apis.put("http_sets", () -> new HttpCaller(cluster, true));
             apis.forEach((name, api) ->
                     measure("deliveries_" + name, api, each -> deliveries(each, name), cluster, display));
+            Supplier<Api> several = () -> new SeveralCallers(() -> new HttpCaller(cluster, false));
+            measure("deliveries_http_six_callers", several, each -> deliveries(each, "several"), cluster, display);
             measureLargeAppends(cluster, display);
         }
         figures.put("failed", failed.sum());
@@ -189,6 +197,10 @@ public final class InterfacesTrial {
             var _ = await(api.append("chat-" + ThreadLocalRandom.current().nextInt(streams), message()));
             return 1;
         });
+    }
+
+    private static Work appendsOfEach(Api several) {
+        return new Work(SeveralCallers.COUNT * APPENDERS, appends(several, APPEND_STREAMS).step);
     }
 
     /** Each event is delivered to all before the next is appended, so no two travel together. */
