@@ -27,6 +27,7 @@ final class EventStream implements TailListener {
     private final SseResponse response;
     private final Traffic traffic;
     private final Reply.Tail asked;
+    private final SseText.Format format;
     private final Consumer<StreamliftException> failedToOpen;
     private volatile boolean open;
 
@@ -35,6 +36,7 @@ final class EventStream implements TailListener {
         this.response = new SseResponse(connection, asked.client(), asked.caller(), MAX_BACKLOG_BYTES);
         this.traffic = connection.traffic();
         this.asked = asked;
+        this.format = SseText.Format.ofOneStream(asked.ids());
         this.failedToOpen = failedToOpen;
     }
 
@@ -78,7 +80,7 @@ final class EventStream implements TailListener {
 
     @Override
     public void onEvents(SharedBatch batch) {
-        response.send(batch, SseText.Format.ofOneStream(asked.ids()));
+        response.send(batch, format);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.streamlift.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An answer of server-sent events, which lasts for as long as its reader stays. Any thread may queue messages. They leave in order, and
@@ -64,6 +66,7 @@ final class SseResponse {
 
     private Runnable unwatch = () -> {};
     private boolean begun;
+    private @Nullable DirectChunks direct;
 
     /** Where an answer goes. */
     record Connection(Channel channel, HttpVersion version, Budget.Share slot, Traffic traffic) {}
@@ -125,7 +128,8 @@ final class SseResponse {
     }
 
     private void enqueue(Message message) {
-        if (backlog.hold(heldBytes(message))) {
+        // The budget has one lock for the whole port.
+        if (message instanceof Events ? !backlog.isClosed() : backlog.hold(heldBytes(message))) {
             queue.add(message);
             if (writing.compareAndSet(false, true)) {
                 thread().execute(this::write);
@@ -134,6 +138,8 @@ final class SseResponse {
     }
 
     private void write() {
+        // Null until the status has left.
+        DirectChunks chunks = direct;
         if (!begun) {
             begin();
         }
@@ -154,6 +160,16 @@ final class SseResponse {
             queuedBytes += heldBytes(next);
         }
         long held = queuedBytes;
+        // Only events hold nothing. The comments go through the pipeline, whose timer thus sees the connection in use.
+        if (chunks != null && held == 0 && textBytes > 0 && textBytes <= DirectChunks.MAX_BYTES) {
+            ChannelFuture rest = chunks.write(parts, textBytes);
+            if (rest == null) {
+                written(messages, 0);
+            } else {
+                afterWrite(rest, () -> written(messages, 0));
+            }
+            return;
+        }
         Runnable finish = () -> {
             var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
         };
@@ -164,20 +180,26 @@ final class SseResponse {
     /** The socket copies what it is given, so the readers of a large event would otherwise each have their own. */
     private void writeInSlices(ByteBuf text, Runnable then) {
         ByteBuf slice = text.readRetainedSlice(Math.min(WRITE_BYTES, text.readableBytes()));
-        var _ = channel.writeAndFlush(new DefaultHttpContent(slice)).addListener(write -> {
+        afterWrite(
+                channel.writeAndFlush(new DefaultHttpContent(slice)),
+                text.isReadable() ? () -> thread().execute(() -> writeInSlices(text, then)) : then);
+    }
+
+    private void afterWrite(ChannelFuture write, Runnable then) {
+        var _ = write.addListener(done -> {
             reader.progressed();
-            if (!write.isSuccess()) {
-                var _ = channel.close();
-            } else if (text.isReadable()) {
-                thread().execute(() -> writeInSlices(text, then));
-            } else {
+            if (done.isSuccess()) {
                 then.run();
+            } else {
+                var _ = channel.close();
             }
         });
     }
 
     private void written(List<Message> messages, long heldBytes) {
-        backlog.release(heldBytes);
+        if (heldBytes > 0) {
+            backlog.release(heldBytes);
+        }
         slot.touch();
         for (Message message : messages) {
             if (message instanceof Events events) {
@@ -207,6 +229,7 @@ final class SseResponse {
             head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         } else {
             head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+            direct = DirectChunks.of(channel);
         }
         var _ = channel.write(head);
         var keepAlive = channel.eventLoop()
