@@ -22,7 +22,8 @@ import java.util.regex.Pattern;
 /**
  * A whole request. What is wrong with it is thrown as {@link ApiException}.
  *
- * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
+ * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client. For a
+ *     small append it is the connection's own thread
  * @param connection the connection's share, which knows whom to charge for the request
  */
 record ApiRequest(
@@ -52,9 +53,9 @@ record ApiRequest(
         if (!path.startsWith("/")) {
             throw ApiException.malformed("the path must begin with /");
         }
-        return Arrays.stream(path.substring(1).split("/", -1))
-                .map(ApiRequest::percentDecode)
-                .toList();
+        List<String> segments = Arrays.asList(path.substring(1).split("/", -1));
+        segments.replaceAll(ApiRequest::percentDecode);
+        return segments;
     }
 
     /** The query parameter's value, or empty if it has none. */
@@ -72,6 +73,9 @@ record ApiRequest(
         // The decoder would drop it and all that follows.
         if (head.uri().indexOf('#') >= 0) {
             throw ApiException.malformed("a # in a path or query is written %23");
+        }
+        if (head.uri().indexOf('?') < 0) {
+            return Map.of();
         }
         Map<String, List<String>> parameters = new LinkedHashMap<>();
         for (String pair :
@@ -108,8 +112,20 @@ record ApiRequest(
         throw ApiException.malformed(what + " must be from " + least + " to " + most + ", not " + text);
     }
 
+    private static boolean isPlainAscii(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) == '%' || text.charAt(i) > '~') {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Strict, where the usual decoders put U+FFFD for bad UTF-8 and so would make two names into one. */
     private static String percentDecode(String segment) {
+        if (isPlainAscii(segment)) {
+            return segment;
+        }
         ByteBuffer bytes = ByteBuffer.allocate(segment.length());
         try {
             int next = 0;

@@ -5,16 +5,12 @@ import io.streamlift.protocol.stream.StoredEvent;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** An event as JSON. Data and metadata appear as themselves where they are JSON, and otherwise in base 64. */
 final class EventJson {
     private static final byte[] NO_METADATA = {};
-
-    /** {@link UUID#fromString} alone takes "1-2-3-4-5", and so would give two spellings one id. */
-    private static final Pattern ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     private EventJson() {}
 
@@ -92,10 +88,16 @@ final class EventJson {
     }
 
     static UUID id(String text) {
-        if (!ID.matcher(text).matches()) {
-            throw ApiException.malformed("an event's id must be a UUID");
+        try {
+            // It also takes "1-2-3-4-5", and so would give two spellings one id.
+            UUID id = UUID.fromString(text);
+            if (id.toString().equalsIgnoreCase(text)) {
+                return id;
+            }
+        } catch (IllegalArgumentException notAnId) {
+            // It is refused below.
         }
-        return UUID.fromString(text);
+        throw ApiException.malformed("an event's id must be a UUID");
     }
 
     private static byte[] once(String name, byte @Nullable [] earlier, byte[] value) {

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 
 /**
  * One node's HTTP port. Its own threads accept connections and answer health checks. Other connections move to the API's
- * threads, which serve gRPC and move HTTP's bytes, and workers do the rest. So the health check never waits behind a
+ * threads, which serve gRPC, move HTTP's bytes and parse its small appends, and workers do the rest. So the health check never waits behind a
  * large body, or behind the first requests of a JVM that has just started.
  */
 public final class HttpApi implements AutoCloseable {

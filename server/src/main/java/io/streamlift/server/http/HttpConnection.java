@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.AsciiString;
 import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import io.streamlift.client.StreamliftException;
@@ -51,6 +52,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The largest append, in base 64, with room for the JSON around it. */
     private static final int MAX_BODY_BYTES = 2 * Limits.MAX_APPEND_BYTES;
 
+    private static final int SMALL_APPEND_BYTES = 4 << 10;
+
     /** Most callers read no answer until they have sent all, so a refused body is read and dropped, up to this. */
     private static final long MAX_DROPPED_BYTES = 64 << 20;
 
@@ -61,9 +64,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int HEAD_BYTES = 32 << 10;
 
     /** The console may load only its own files, turn no string into markup, and sit in no other page's frame. */
-    private static final String CONTENT_POLICY =
+    private static final AsciiString CONTENT_POLICY = AsciiString.cached(
             "default-src 'none'; connect-src 'self'; script-src 'self'; style-src 'self'; img-src 'self';"
-                    + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+                    + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'");
+
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
 
     private final Channel channel;
     private final InputWatch arrivals;
@@ -291,11 +296,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (arrival.receivedBytes > 0 && !arrival.memory.identifyAs(slot).pin(0)) {
             throw ApiException.overloaded();
         }
-        ApiRequest request =
-                new ApiRequest(arrival.head, arrival.body.toByteArray(), worker, traffic, slot, requester(arrival));
+        ApiRequest request = new ApiRequest(
+                arrival.head, arrival.body.toByteArray(), threadFor(arrival), traffic, slot, requester(arrival));
         arrival.body = new ByteArrayOutputStream(0);
         siteCheck.admit(request);
         return routes.answer(request);
+    }
+
+    /** To wake a worker costs more than to parse a small append, whose answer is small too. See journal/interfaces.md. */
+    private Executor threadFor(Arrival arrival) {
+        boolean isAppend = arrival.head.method().equals(HttpMethod.POST)
+                && arrival.head.uri().endsWith("/events");
+        return isAppend && arrival.receivedBytes <= SMALL_APPEND_BYTES ? channel.eventLoop() : worker;
     }
 
     private Requester requester(Arrival arrival) {
@@ -335,7 +347,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_POLICY)
-                .set("x-content-type-options", "nosniff");
+                .set(CONTENT_TYPE_OPTIONS, "nosniff");
         reply.headers().forEach(response.headers()::set);
         // A balancer of TCP connections can choose another node only for a new one.
         arrival.last |= outcome.status() >= HttpResponseStatus.SERVICE_UNAVAILABLE.code() && traffic.cutOff.holds();

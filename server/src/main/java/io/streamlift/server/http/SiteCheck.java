@@ -15,7 +15,7 @@ import java.util.Locale;
 record SiteCheck(boolean onlyLocalNames, String ownName) {
     void admit(ApiRequest request) {
         String host = request.header("host").toLowerCase(Locale.ROOT);
-        if (onlyLocalNames && !isLocal(host.replaceFirst(":[0-9]+$", ""))) {
+        if (onlyLocalNames && !isLocal(withoutPort(host))) {
             throw ApiException.crossSite("this node answers only to localhost and to its address, not to " + host);
         }
         if (isFromAnotherSite(request, host) && !isLinkToConsole(request)) {
@@ -31,6 +31,14 @@ record SiteCheck(boolean onlyLocalNames, String ownName) {
         return request.header("user-agent").startsWith("Mozilla/")
                 && request.header("sec-fetch-site").isEmpty()
                 && request.token().isEmpty();
+    }
+
+    private static String withoutPort(String host) {
+        int digits = host.length();
+        while (digits > 0 && host.charAt(digits - 1) >= '0' && host.charAt(digits - 1) <= '9') {
+            digits--;
+        }
+        return digits < host.length() && host.startsWith(":", digits - 1) ? host.substring(0, digits - 1) : host;
     }
 
     /** Other spellings, such as 0.0.0.0, reach this machine too, but a browser does not say which site asks for those. */
