@@ -72,7 +72,7 @@ public final class FeedGroup {
 
     /**
      * A worker reads or handles about so many streams at once, and at least one for each partition. The default is 1,024. Each may take 64
-     * KiB of memory. While events are larger than that, it reads fewer.
+     * KiB of memory. While events are larger than that, it reads fewer, and the partitions may have to take turns.
      */
     public FeedGroup window(int streams) {
         if (streams < 1) {

@@ -1,5 +1,6 @@
 package io.streamlift.feed.core;
 
+import static io.streamlift.feed.core.WorkerMemory.READ_BYTES;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
@@ -25,7 +26,6 @@ final class Deliveries implements Pacer.Queue {
     private static final long PARKED_MILLIS = 1_000;
     private static final long READ_TIMEOUT_MILLIS = 3_000;
     private static final int READ_EVENTS = 1_000;
-    private static final int READ_BYTES = 64 << 10;
 
     private static final int REMEMBERED_PER_STEP = 128;
 
@@ -35,6 +35,7 @@ final class Deliveries implements Pacer.Queue {
     private final Handler handler;
     private final int maxSteps;
     private final Pacer pacer;
+    private final WorkerMemory memory;
     private final Tally tally;
     private final Runnable roomMade;
     private final Map<StreamName, Backlog> unfinished = new LinkedHashMap<>();
@@ -46,10 +47,6 @@ final class Deliveries implements Pacer.Queue {
     private final ArrayDeque<Backlog> ready = new ArrayDeque<>();
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private int steps;
-
-    /** The size of the largest recent page, which fades. One event can make a page far larger than was asked for. */
-    private long pageBytes = Limits.MAX_EVENT_BYTES;
-
     private int stepsOfParked;
     private boolean starting;
     private boolean stopped;
@@ -59,7 +56,8 @@ final class Deliveries implements Pacer.Queue {
         handler = worker.handler();
         maxSteps = worker.maxSteps();
         pacer = worker.pacer();
-        tally = new Tally(worker.memory(), worker.feed().partitions());
+        memory = worker.memory();
+        tally = new Tally(memory, worker.feed().partitions());
         repeats = new Repeats(worker.vouches(), tally);
         this.roomMade = roomMade;
     }
@@ -127,13 +125,13 @@ final class Deliveries implements Pacer.Queue {
         }
         starting = true;
         while (!stopped) {
-            if (steps < allowedSteps() && !ready.isEmpty() && tally.hasRoomForStep(likelyPageBytes())) {
+            if (steps < allowedSteps() && !ready.isEmpty() && memory.hasRoomForStep()) {
                 steps++;
                 new Step(ready.remove(), false).begin();
             } else if (stepsOfParked < Math.min(allowedSteps(), MAX_STEPS_OF_PARKED)
                     && !parked.isEmpty()
                     && parked.element().dueMillis() <= driver.nowMillis()
-                    && tally.hasRoomForStep(likelyPageBytes())) {
+                    && memory.hasRoomForStep()) {
                 stepsOfParked++;
                 new Step(parked.remove().backlog(), true).begin();
             } else {
@@ -144,11 +142,7 @@ final class Deliveries implements Pacer.Queue {
     }
 
     private long allowedSteps() {
-        return Math.max(1, (long) maxSteps * READ_BYTES / likelyPageBytes());
-    }
-
-    private long likelyPageBytes() {
-        return Math.max(pageBytes, READ_BYTES);
+        return Math.max(1, (long) maxSteps * READ_BYTES / memory.likelyPageBytes());
     }
 
     private void finish(Backlog backlog) {
@@ -177,7 +171,7 @@ final class Deliveries implements Pacer.Queue {
         private final boolean wasParked;
         private final Notice rest;
         private final String name;
-        private final long heldBytes = likelyPageBytes();
+        private final long heldBytes = memory.likelyPageBytes();
 
         Step(Backlog backlog, boolean wasParked) {
             this.backlog = backlog;
@@ -211,7 +205,7 @@ final class Deliveries implements Pacer.Queue {
         private void read(long from, int limit, boolean backward, Consumer<Response.Page> done) {
             driver.client().read(backlog.stream, from, limit, backward, READ_BYTES, READ_TIMEOUT_MILLIS, answer -> {
                 if (answer instanceof Response.Page page) {
-                    pageBytes = Math.max(page.events().sizeBytes(), pageBytes - pageBytes / 8);
+                    memory.sawPage(page.events().sizeBytes());
                     done.accept(page);
                 } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
                     backlog.recovered(rest, 0);

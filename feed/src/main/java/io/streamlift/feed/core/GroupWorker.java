@@ -81,7 +81,7 @@ public final class GroupWorker {
                 }
             }
         };
-        memory = new WorkerMemory(room);
+        memory = new WorkerMemory(room, group.window());
         int maxSteps = Math.max(1, group.window() / feed.partitions());
         context = new WorkerContext(driver, feed, handler, maxSteps, vouches, new Pacer(driver), memory);
         self = driver.newOwner();

@@ -40,11 +40,6 @@ final class Tally {
         return checkpointBytes == 0 || (checkpointBytes < fullBytes && memory.hasRoomFor(0));
     }
 
-    /** A worker may always have one, or it could never make room. */
-    boolean hasRoomForStep(long pageBytes) {
-        return memory.steps == 0 || memory.hasRoomFor(pageBytes);
-    }
-
     /** The count is 1 or -1, here and below. */
     void addUnfinished(StreamName stream, int count) {
         checkpointBytes += (long) count * Backlog.checkpointBytes(stream);
