@@ -71,9 +71,51 @@ On a busy machine, `--dir` cost a `read` a fifth of its processor time, and chec
 | Small HTTP/2 frames are joined ahead of the socket. | deliveries over gRPC | 56,400, 65,400, 73,700 | 56,800, 67,000, 78,200 |
 | | appends over gRPC | 4,159, 4,761, 6,097 | 5,087, 4,304, 5,803 |
 
-No gain is clearly beyond the noise, so none was kept. [Spacing the port's turns by 2 ms](variants/spaced-api-turns.patch) as well gave 4,000 over HTTP and 5,900 over gRPC in one run, which would not pay for its latency.
+No gain was clearly beyond the noise, so none was kept then. [Spacing the port's turns by 2 ms](variants/spaced-api-turns.patch) as well gave 4,000 over HTTP and 5,900 over gRPC in one run, which would not pay for its latency.
+
+## Switching within one cluster
+
+Whole runs differed by more than any of those changes gains. So [a variant](variants/switched-interfaces-and-feed.patch) switches each change on and off every 1.7 s, in one warm cluster, three times round. The servers and the load had 16 cores of a busy machine, and the data was in memory.
+A profiler ran throughout, and stolen time was not recorded. The figures are operations for each CPU-second of the servers.
+
+| change | load | without | with | kept |
+|---|---|---|---|---|
+| A small append is parsed on its connection's thread. | one HTTP caller | 3,822, 3,516, 3,352 | 4,029, 4,452, 4,107 | yes |
+| | the same, in a second cluster | 3,374, 4,262, 4,033 | 4,849, 4,571, 4,450 | |
+| | six | 7,984, 7,958, 8,300 | 8,750, 8,294, 9,612 | |
+| Events go straight to the socket (`DirectChunks`). | one HTTP caller | 28,918, 24,150, 25,086 | 33,600, 35,393, 28,475 | yes |
+| | six | 25,833, 29,159, 30,173 | 40,715, 40,095, 37,655 | |
+| A chunk is one buffer, which passes only the codec by. | one HTTP caller | 28,000, 25,268, 24,410 | 29,254, 27,498, 24,306 | no |
+| The node's own client sends once a millisecond. | one HTTP caller | 4,029, 4,452, 4,107 | 4,270, 4,436, 4,110 | no |
+| | one gRPC caller | 7,096, 8,443, 6,356 | 6,652, 5,945, 6,815 | |
+| The turns of that client and of the port are 1 ms apart. | one HTTP caller | 4,029, 4,452, 4,107 | 4,645, 5,695, 4,912 | no |
+| | six | 8,750, 8,294, 9,612 | 9,498, 9,294, 10,324 | |
+| | one gRPC caller, with joined frames | 7,470, 7,003, 7,289 | 5,601, 5,351, 5,982 | |
+| Small HTTP/2 frames are joined. | one gRPC caller | 7,096, 8,443, 6,356 | 7,470, 7,003, 7,289 | no |
+
+Spacing both threads gains HTTP a tenth or two and costs gRPC as much, for about 2 ms of latency. The first row had been tried and dropped as noise, and is real.
+Regular expressions and streams also left the path of an append. That was too little to time: the share of those methods in the profile fell from 2.5% to 0.7%. Nothing was changed for gRPC, whose figures are higher than before because the cores were not shared.
+
+**The benchmark's caller was a limit.** The JDK's client does its work on one thread, and makes 15,000 appends a second, where the Java client makes 80,000. So the old table compared idle servers with busy ones.
+The measurements with six callers were added for that reason, beside those with one, which still miss.
+
+## The floors
+
+| µs for each append over HTTP, from the profiles | one caller | six |
+|---|---|---|
+| The nodes' loops, journals, collectors and the registry | 105 | 45 |
+| The node's own client | 30 | 13 |
+| The port's threads in the kernel: a read, a write and a wait | 35 | 22 |
+| The port's threads in Java | 45 | 32 |
+| The target | 125 | 125 |
+
+At one caller's rate the nodes' own part and the port's system calls are beyond the target together, so no port could meet it. That part falls only if turns are spaced while cores are idle, which was [decided against](filling-a-batch.md).
+Running the client on the port's thread would save two wake-ups, and handing an append straight to a loop would save a socket for a third of them. Each is at most a part of the client's 13%, so neither was built.
+
+A delivery's write takes about 14 µs of its 25, and two thirds of that is the reader's side of the loopback, which Linux runs in the writer. With the 4.5 µs that the loops and the idle servers take, that allows 54,000 if the port did nothing else.
+The rest is the port's Java, at about 4 µs, and the client's thread, which offers the event to each reader in under 3. The benchmark never has two events on their way to one connection. Where there are, they already share a write.
 
 ## What is left
 
-- An append over HTTP goes through the node's own client and over the loopback to a loop. Handing it straight to that loop would save a tenth or two.
+- With TLS, events still go through the pipeline. That was not measured.
 - The command line's start was not worked on. An ahead-of-time cache had taken it from 0.65 to 0.38 s in a trial, but each build and each installation would have to make one.

@@ -1,8 +1,8 @@
 package io.streamlift.feed.core;
 
 import static io.streamlift.feed.core.WorkerMemory.READ_BYTES;
+
 import io.streamlift.feed.item.FeedItem;
-import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;

@@ -1,6 +1,7 @@
 package io.streamlift.feed.core;
 
 import io.streamlift.protocol.Limits;
+
 /** Adds up what a worker's partitions hold, and keeps that much taken from its {@link Room}. */
 final class WorkerMemory {
     /** It needs no room for this much. */

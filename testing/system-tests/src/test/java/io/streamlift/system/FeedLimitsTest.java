@@ -40,7 +40,8 @@ class FeedLimitsTest {
             streams.forEach(stream -> cluster.blocking.append(stream, List.of(Events.json("large", text))));
 
             try (SseReader worker = start(cluster)) {
-                String ack = "/v1/feed/workers/" + worker.next().data().get("id").asString() + "/ack";
+                String ack =
+                        "/v1/feed/workers/" + worker.next().data().get("id").asString() + "/ack";
                 Thread.sleep(5_000);
                 Set<String> given = new HashSet<>();
                 while (given.size() < streams.size()) {
@@ -57,12 +58,19 @@ class FeedLimitsTest {
     @Test
     void aGroupThatIsFurtherBehindThanTheFeedKeepsIsToldSo() throws Exception {
         try (TestCluster cluster = new TestCluster("feed-behind", 1)) {
-            long feed = cluster.json("feed enable --partitions 1 --keep 5s").get("id").asLong();
+            long feed = cluster.json("feed enable --partitions 1 --keep 5s")
+                    .get("id")
+                    .asLong();
             FeedGroup.of(cluster.client, "all").start(_ -> {}).close();
             cluster.appendToEach(List.of("missed"));
             TestCluster.eventually(
                     "its notice has been stored, and has expired",
-                    () -> cluster.client.retention("$feed/" + feed + "/0").get().join().firstPosition() > 0);
+                    () -> cluster.client
+                                    .retention("$feed/" + feed + "/0")
+                                    .get()
+                                    .join()
+                                    .firstPosition()
+                            > 0);
 
             try (SseReader worker = start(cluster)) {
                 assertThat(worker.next().event()).isEqualTo("worker");
@@ -79,8 +87,10 @@ class FeedLimitsTest {
     }
 
     /** A busy machine may refuse. */
-    private Stream<String> post(TestCluster cluster, String path, String body) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(cluster.local.nodes().getFirst().http() + path))
+    private Stream<String> post(TestCluster cluster, String path, String body)
+            throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.local.nodes().getFirst().http() + path))
                 .header("content-type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString(body))
                 .build();
