@@ -233,8 +233,14 @@ class BadInputTest {
         return socket;
     }
 
+    /** A node tells its clock while a frame arrives slowly. */
     private static Response.Failure readFailure(Socket socket) throws IOException {
-        return (Response.Failure) ClientCodec.decodeResponses(readFrame(socket)).getFirst();
+        List<Response> answers = new ArrayList<>();
+        while (answers.isEmpty()) {
+            answers.addAll(ClientCodec.decodeResponses(readFrame(socket)));
+            answers.removeIf(Response.Clock.class::isInstance);
+        }
+        return (Response.Failure) answers.getFirst();
     }
 
     private static byte[] readFrame(Socket socket) throws IOException {
