@@ -19,6 +19,7 @@ import io.streamlift.gateway.CutOff;
 import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.Requester;
 import io.streamlift.gateway.Standstills;
+import io.streamlift.gateway.access.Auditor;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.Budget;
@@ -39,7 +40,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * One node's HTTP port. Its own threads accept connections and answer health checks. Other connections move to the API's
- * threads, which serve gRPC and move HTTP's bytes, and workers do the rest. So the health check never waits behind a
+ * threads, which serve gRPC, move HTTP's bytes and parse its small appends, and workers do the rest. So the health check never waits behind a
  * large body, or behind the first requests of a JVM that has just started.
  */
 public final class HttpApi implements AutoCloseable {
@@ -90,6 +91,7 @@ public final class HttpApi implements AutoCloseable {
         port = new HttpPort(address, tls, count, traffic.connections, (pipeline, slot) -> {
             pipeline.channel().attr(Standstills.KEY).set(standstills);
             pipeline.channel().attr(CutOff.KEY).set(traffic.cutOff);
+            Auditor.attach(pipeline.channel(), gate);
             gate.holdAfterPause().ifPresent(pipeline::addLast);
             accept(pipeline, slot);
         });
