@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class ActiveFirst {
     private static final long ROUND_GAP_MILLIS = 5_000;
     private static final int PAGE = 512;
+
+    /** Each visit misses the processor's cache, and appends wait for the step. */
+    private static final int VISITS_PER_STEP = 256;
+
+    private static final long STEP_GAP_MILLIS = 1;
 
     /** The filter then takes 128 KiB, and mistakes one stream in a hundred for another on a node with 10,000 active ones. */
     private static final int FILTER_BITS = 1 << 20;
@@ -79,29 +85,51 @@ final class ActiveFirst {
                     byShard.set(shard.context().index, byHeat);
                     done.run();
                 }),
-                () -> askFrom(busiestFirst(byShard), queued));
+                () -> {
+                    if (asked.cardinality() > FILTER_BITS / 8) {
+                        asked.clear();
+                    }
+                    new Round(byShard, queued).fillPage();
+                });
     }
 
-    private List<StreamName> busiestFirst(List<List<List<StreamName>>> byShard) {
-        if (asked.cardinality() > FILTER_BITS / 8) {
-            asked.clear();
-        }
-        List<StreamName> streams = new ArrayList<>();
-        for (int heat = ActiveStreams.HOT; heat >= 0; heat--) {
-            for (List<List<StreamName>> byHeat : byShard) {
-                for (StreamName stream : byHeat.get(heat)) {
-                    if (heat == ActiveStreams.HOT || !asked.get(bitOf(stream))) {
-                        streams.add(stream);
+    /** Goes through the streams that a survey has found, the busiest first, and asks about them a page at a time. */
+    private final class Round {
+        private final ArrayDeque<Iterator<StreamName>> lists = new ArrayDeque<>();
+        private final List<StreamName> page = new ArrayList<>();
+        private final Runnable queued;
+        private int hotLeft;
+
+        Round(List<List<List<StreamName>>> byShard, Runnable queued) {
+            this.queued = queued;
+            for (int heat = ActiveStreams.HOT; heat >= 0; heat--) {
+                for (List<List<StreamName>> byHeat : byShard) {
+                    hotLeft += heat == ActiveStreams.HOT ? byHeat.get(heat).size() : 0;
+                    if (!byHeat.get(heat).isEmpty()) {
+                        lists.add(byHeat.get(heat).iterator());
                     }
                 }
             }
         }
-        return streams;
-    }
 
-    private void askFrom(List<StreamName> streams, Runnable queued) {
-        List<StreamName> page = streams.subList(0, Math.min(PAGE, streams.size()));
-        wave.findAmong(List.copyOf(page), items -> {
+        void fillPage() {
+            for (int visits = 0; visits < VISITS_PER_STEP && page.size() < PAGE && !lists.isEmpty(); visits++) {
+                StreamName stream = lists.element().next();
+                if (!lists.element().hasNext()) {
+                    lists.remove();
+                }
+                if (hotLeft-- > 0 || !asked.get(bitOf(stream))) {
+                    page.add(stream);
+                }
+            }
+            if (page.size() < PAGE && !lists.isEmpty()) {
+                shards.home().host.schedule(STEP_GAP_MILLIS, this::fillPage);
+            } else {
+                wave.findAmong(List.copyOf(page), this::take);
+            }
+        }
+
+        private void take(@Nullable List<WorkItem> items) {
             if (items != null) {
                 page.forEach(stream -> asked.set(bitOf(stream)));
                 items.forEach(item -> given.add(item.stream()));
@@ -111,13 +139,14 @@ final class ActiveFirst {
                     finishOne();
                 });
             }
-            if (items != null && page.size() < streams.size()) {
-                askFrom(streams.subList(page.size(), streams.size()), queued);
+            page.clear();
+            if (items != null && !lists.isEmpty()) {
+                shards.home().host.schedule(STEP_GAP_MILLIS, this::fillPage);
             } else {
                 queued.run();
                 finishOne();
             }
-        });
+        }
     }
 
     private void finishOne() {

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobPoller {
     private static final int PAGE = 512;
+
+    /** A loop takes a page in at once, and appends wait meanwhile. So a wave that is in no hurry has small ones. */
+    private static final int UNHURRIED_PAGE = 128;
+
     private static final long PAUSE_MILLIS = 300;
 
     /** Copies that have left are kept for a while, so most passes over them find nothing to do. */
@@ -109,9 +113,11 @@ final class JobPoller {
                 pause();
             } else if (listed && !asking && !atEnd) {
                 asking = true;
+                boolean unhurried = job.kind() == Job.Kind.WAVE && job.paced() && job.millisLeft() == 0;
+                int page = unhurried ? UNHURRIED_PAGE : PAGE;
                 home.host.ask(
                         new NodeRequest.FindWork(
-                                home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass, stragglers),
+                                home.self(), job.id(), after, page, avoided, List.of(), firstPass, stragglers),
                         this::take);
             }
         }

@@ -28,9 +28,11 @@ final class WaveSchedule {
         double dueRate = 0;
         long usualMillis = 0;
         long dueMillis = 0;
+        long latestMillis = Long.MAX_VALUE;
         for (Job wave : waves) {
             long ageMillis = nowMillis - firstListedMillis.computeIfAbsent(wave.id(), _ -> nowMillis);
             long millis = Math.max(LEAST_MILLIS, USUAL_MILLIS - ageMillis);
+            latestMillis = Math.min(latestMillis, ageMillis);
             streams += (double) wave.streamsLeft();
             usualRate += (double) wave.streamsLeft() * 1e3 / (double) millis;
             usualMillis = nearest(usualMillis, millis);
@@ -41,6 +43,7 @@ final class WaveSchedule {
         }
         return new WaveOutlook(
                 streams / shards,
+                latestMillis,
                 new Goal(Math.min(MOST_STREAMS_PER_SECOND, usualRate) / shards, usualMillis),
                 new Goal(dueRate / shards, dueMillis));
     }

@@ -38,9 +38,6 @@ public final class MoveScheduler {
         USUAL
     }
 
-    /** More than a shard will ever take. */
-    private static final long FIRST_USUAL_ORDER = 1L << 60;
-
     /** A job asks for more streams once fewer of its own than this are waiting. */
     private static final int HUNGRY_BELOW = 4_096;
 
@@ -83,7 +80,7 @@ public final class MoveScheduler {
             long order = switch (precedence) {
                 case FIRST -> -taken;
                 case ACTIVE -> taken;
-                case USUAL -> FIRST_USUAL_ORDER + taken;
+                case USUAL -> MoveTask.FIRST_USUAL_ORDER + taken;
             };
             if (job.kind() == Job.Kind.DROP) {
                 drop(new MoveTask(item, job, order, one));
@@ -156,11 +153,13 @@ public final class MoveScheduler {
         }
         queues.computeIfAbsent(route, _ -> new PriorityQueue<>(Comparator.comparingLong(MoveTask::order)))
                 .add(task);
+        shard.pacer.streamCosts().countActive(task.active() ? 1 : 0);
         waitingByJob.merge(task.job().id(), 1, Integer::sum);
         requestStart(route);
     }
 
     private void dequeued(MoveTask task) {
+        shard.pacer.streamCosts().countActive(task.active() ? -1 : 0);
         Integer waiting =
                 waitingByJob.merge(task.job().id(), -1, (count, less) -> count + less == 0 ? null : count + less);
         Runnable ready = waiting == null || waiting < HUNGRY_BELOW
@@ -305,6 +304,14 @@ public final class MoveScheduler {
             if (!task.item().record().isMoving()
                     && record.next().equals(task.item().target())) {
                 replica.setMoveJob(record.epoch(), task.cappedBy());
+                if (task.job().kind() == Job.Kind.WAVE) {
+                    shard.pacer
+                            .streamCosts()
+                            .began(
+                                    task.active(),
+                                    replica.state().copyBytes(),
+                                    task.newcomers().size());
+                }
             }
             shard.replicas.learn(replica, record);
             leaders.attend(replica, false);

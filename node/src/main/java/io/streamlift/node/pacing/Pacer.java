@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link RateController} says how much the shard can bear, {@link Budgets} whether there is room, and this class what goes next.
  *
  * <p>Repairs go before everything else: first those of busy streams, then those of short ones. The rest of the budget is divided
- * between long copies and other work by what each has left, so that they end together.
+ * between long copies and other work so that each ends in its time ({@link WavePace}).
  *
  * <p>Starts are charged one at a time. A batch that overdrew the budget would leave a long copy one grant for each batch, whatever its share.
  */
@@ -34,19 +34,6 @@ public final class Pacer {
 
     /** A slow node takes this share of its floor for repairs. */
     private static final double SLOW_REPAIR_SHARE = 0.15;
-
-    /** What a shard may send whatever the strain, for handing back and cleaning up. */
-    private static final double FLOOR = 2 * RateController.FLOOR;
-    /** In a wave, its floor is what the {@link WaveOutlook#usual} pace needs, within these bounds. */
-    private static final double LEAST_WAVE_FLOOR = 4 << 20;
-
-    private static final double MOST_WAVE_FLOOR = 24 << 20;
-
-    /** A wave aims to end this long before its floor would end it, which is after 105 s unless it is large. */
-    private static final double AIM_EARLIER_MILLIS = 120_000;
-
-    /** What is left after that is aimed at so short a time that only the whole margin limits it. */
-    private static final double LEAST_AIM_MILLIS = 4_000;
 
     private static final long PAUSE_MILLIS = 8;
     private static final int STEPS_PER_TURN = 16;
@@ -116,8 +103,8 @@ public final class Pacer {
     private final NodeLoad load;
     private final RegistryQueue registry;
     private final Budgets budgets;
-    private final DeadlineRate deadline = new DeadlineRate();
-    private final DeadlineRate usual = new DeadlineRate();
+    private final WavePace waves = new WavePace();
+    private final LongCopies longCopies = new LongCopies();
 
     private final FairQueue repairs = new FairQueue();
     private final Share busyRepairs = repairs.add(128);
@@ -128,7 +115,6 @@ public final class Pacer {
     private final Share longWork = others.add(LEAST_LONG_WEIGHT);
     private final Share shortWork = others.add(1);
 
-    private WaveOutlook outlook = WaveOutlook.NONE;
     private long sequence;
     private double spent;
     private int stepsInTurn;
@@ -155,6 +141,9 @@ public final class Pacer {
         Share share = shareOf(copy);
         boolean isLong = share.equals(longWork) || share.equals(longRepairs);
         long rank = !isLong ? Long.MAX_VALUE : copy.busy() ? 0 : copy.begun();
+        if (share.equals(longWork)) {
+            longCopies.waits(copy);
+        }
         share.begun.add(copy.demand(), ++sequence, rank, new Grant(copy, latest, granted));
         schedule();
     }
@@ -205,10 +194,6 @@ public final class Pacer {
     /** Charges bytes that the copy sent without a grant, or with a negative number, gives back what it did not use. */
     public void charge(Copy copy, long bytes) {
         charge(shareOf(copy), copy.demand(), Cost.ofCopy((double) bytes));
-        if (!copy.urgent() && copy.totalBytes() < DeadlineRate.GIANT_BYTES) {
-            usual.spent((double) bytes);
-            deadline.spent(copy.due() ? (double) bytes : 0);
-        }
     }
 
     /** Whether one of the nodes takes work much more slowly than this shard could send it. */
@@ -227,10 +212,12 @@ public final class Pacer {
         return budgets.repairFloor;
     }
 
+    public StreamCosts streamCosts() {
+        return waves.costs;
+    }
+
     public void expect(WaveOutlook latest) {
-        outlook = latest;
-        usual.set(latest.usual());
-        deadline.set(latest.due());
+        waves.expect(latest);
     }
 
     /** The rate at which each peer is told that it may send. */
@@ -255,26 +242,12 @@ public final class Pacer {
         if (scheduled) {
             stats.add(holdup(), elapsedMillis);
         }
-        double longBytes = 0;
-        double giantBytes = 0;
-        double dueGiantBytes = 0;
-        for (Step step : longWork.begun.steps().toList()) {
-            if (step instanceof Grant(Copy copy, var _, var _)) {
-                longBytes += (double) copy.leftBytes();
-                double ofGiant = copy.totalBytes() >= DeadlineRate.GIANT_BYTES ? (double) copy.leftBytes() : 0;
-                giantBytes += ofGiant;
-                dueGiantBytes += copy.due() ? ofGiant : 0;
-            }
-        }
-        longWork.weight = Math.clamp(
-                longBytes / Math.max(1, outlook.streamsLeft() * START_COST), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
-        double usualRate = usual.cautiousRate(giantBytes);
-        double floor =
-                outlook.usual().millisLeft() == 0 ? FLOOR : Math.clamp(usualRate, LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR);
-        pace.setOwnFloor(floor);
-        pace.setAim(aim(usualRate));
+        WavePace.Rates rates = waves.rates(longCopies.left(host.nanoTime()));
+        longWork.weight = Math.clamp(rates.longToShort(), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
+        pace.setOwnFloor(rates.floor());
+        pace.setAim(rates.aim());
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
-        budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : deadline.rate(dueGiantBytes));
+        budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : rates.due());
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
         reviewCapped(longWork);
         reviewCapped(shortWork);
@@ -286,13 +259,6 @@ public final class Pacer {
             return Stat.HELD_BY_OWN_PACE_MILLIS;
         }
         return registry.isBackedUp(budgets.isHurried()) ? Stat.HELD_BY_REGISTRY_MILLIS : Stat.HELD_BY_TARGETS_MILLIS;
-    }
-
-    private double aim(double usualRate) {
-        double millisLeft = (double) outlook.usual().millisLeft();
-        return millisLeft == 0
-                ? Double.MAX_VALUE
-                : usualRate * millisLeft / Math.max(LEAST_AIM_MILLIS, millisLeft - AIM_EARLIER_MILLIS);
     }
 
     /** The streams whose copies wait because their caps are not known, and then, if wanted, those whose caps are used up. */
@@ -311,6 +277,7 @@ public final class Pacer {
     private void reviewCapped(Share share) {
         for (Step step : share.begun.remove(this::hasLeftItsCap)) {
             Grant grant = (Grant) step;
+            longCopies.remove(grant.copy());
             admitCopy(grant.latest(), grant.granted());
         }
     }
@@ -385,20 +352,13 @@ public final class Pacer {
             }
             case Task(Cost cost, Runnable work) -> {
                 charge(share, demand, cost);
-                if (demand.job() == RateLimits.EXEMPT) {
-                    usual.spent(demand.urgent() ? 0 : cost.own());
-                } else {
-                    usual.started();
-                }
-                if (demand.due()) {
-                    deadline.started();
-                }
                 work.run();
             }
             case Grant(Copy copy, var _, IntConsumer granted) -> {
                 double allowed = GRANT_SECONDS * budgets.timesPerSecond(demand, Cost.ofCopy(1));
                 int bytes = (int) Math.min(copy.leftBytes(), Math.clamp((long) allowed, LEAST_GRANT, LARGEST_GRANT));
                 charge(copy, bytes);
+                longCopies.granted(copy, bytes, host.nanoTime());
                 granted.accept(bytes);
             }
         }
@@ -410,6 +370,7 @@ public final class Pacer {
         budgets.charge(demand, cost);
         share.spent(demand.urgent() ? cost.repair() : cost.own());
         spent += cost.own();
+        waves.spent(demand.job() == RateLimits.EXEMPT ? 0 : cost.own());
     }
 
     private boolean isSlow() {

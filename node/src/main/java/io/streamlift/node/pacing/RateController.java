@@ -6,7 +6,7 @@ import io.streamlift.node.stats.Stats;
 import io.streamlift.node.stats.Timing;
 
 /**
- * The rate at which one shard accepts background work from each of its peers, and half of that at which it sends its own. It is
+ * The rate at which one shard accepts background work from each of its peers, and half of the most at which it sends its own. It is
  * steered by that shard's waits alone, so a strained node slows only the work that it takes part in.
  *
  * <p>The waits are those that clients see: how long the appends that it leads take, and for those that it follows, how long its
@@ -14,7 +14,7 @@ import io.streamlift.node.stats.Timing;
  * integral controller on the logarithm of the rate, which is steady when that share is a little smaller.
  *
  * <p>A node times only about half of what a wave adds to an append, and the harm grows faster than the pace. So the whole margin is there
- * only to reach the {@linkplain #setAim aim}, and the rate passes that only while the waits have hardly risen.
+ * only to reach the {@linkplain #setAim aim}, and its own work passes that only while the waits have hardly risen.
  *
  * <p>Work at an even pace does harm that lasts, while a stall of the machine comes and goes at any pace. So the share is taken four
  * times a second, and counts in full only as far as it has lasted. See journal/pacing-by-latency.md and journal/even-waves.md.
@@ -66,6 +66,7 @@ public final class RateController {
     private double rate = FLOOR;
     private double ownFloor = 2 * FLOOR;
     private double aim = Double.MAX_VALUE;
+    private double timesTheAim = 1;
     private double usedRate;
     private double noisePermille;
     private double lastPermille;
@@ -105,7 +106,7 @@ public final class RateController {
 
     /** Most streams go to two nodes. */
     double ownRate() {
-        return Math.max(ownFloor, 2 * rate);
+        return Math.max(ownFloor, Math.min(2 * rate, timesTheAim * aim));
     }
 
     /** Takes what the shard may send whatever the strain. */
@@ -115,7 +116,7 @@ public final class RateController {
 
     /** Takes the rate at which the shard would end its own work soon enough. */
     void setAim(double ownRate) {
-        aim = Math.max(FLOOR, ownRate / 2);
+        aim = ownRate;
     }
 
     double repairRate() {
@@ -154,20 +155,23 @@ public final class RateController {
         }
         double strain = (permille + (storageWasBehind ? BEHIND_PERMILLE : 0)) / (noisePermille + TOLERATED_PERMILLE);
         calmSteps = strain < 0.5 ? Math.min(MOST_CALM_STEPS, calmSteps + 1) : 0;
-        double factor = StrictMath.exp(GAIN * (1 + calmSteps / 2.0) * (1 - strain));
+        double factor = factorFor(strain);
 
         // The rate never stays far ahead of what is used, or a cut would take many steps to bite.
         double first = coldSteps > 0 && stepsSinceAppend < IDLE_STEPS ? FLOOR : FIRST;
         double ceiling = Math.max(Math.max(first, HEADROOM * usedRate), rate * (1 - DECAY));
-        double spareStrain = Math.min(MOST_PASSING_PERMILLE, 1000 * late.overSpare()) / TOLERATED_PERMILLE;
-        double spareFactor = StrictMath.exp(GAIN * (1 + calmSteps / 2.0) * (1 - spareStrain));
-        ceiling = Math.min(ceiling, Math.max(aim, rate * (idle ? Math.max(1, spareFactor) : spareFactor)));
         // Below the floors a cut changes nothing, and would only delay the next rise.
         double least = Math.min(ownFloor / 2, inflows.waveRate());
         double before = rate;
         rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), least, Math.max(least, ceiling));
+        double spareStrain = Math.min(MOST_PASSING_PERMILLE, 1000 * late.overSpare()) / TOLERATED_PERMILLE;
+        timesTheAim = Math.max(1, Math.min(timesTheAim * factorFor(spareStrain), 2 * rate / aim));
         flooredSteps = Math.clamp(flooredSteps + (rate < 1.2 * least ? 1 : -1), 0, LASTING_STEPS);
         return factor < 1 && rate < before;
+    }
+
+    private double factorFor(double strain) {
+        return StrictMath.exp(GAIN * (1 + calmSteps / 2.0) * (1 - strain));
     }
 
     /** How many of this step's waits were too long, of the kind that did worst. */

@@ -141,6 +141,22 @@ class RateControllerTest {
     }
 
     @Test
+    void itsOwnAimDoesNotLimitWhatItGrants() {
+        pace.setAim(2 * 4 * MIB);
+        run(60, false, _ -> 2);
+
+        for (int tick = 0; tick < 200; tick++) {
+            pace.received(1, pace.rate() * TICK_MILLIS / 1e3);
+            pace.observeAppend();
+            IntStream.range(0, FLUSHES_PER_TICK).forEach(_ -> stats.record(timing, 3_000_000));
+            pace.tick(TICK_MILLIS, 0, false);
+        }
+
+        assertThat(pace.rate()).isGreaterThan(40 * MIB);
+        assertThat(pace.ownRate()).isEqualTo(2 * 4 * MIB);
+    }
+
+    @Test
     void itPassesItsAimIfNobodyNotices() {
         pace.setAim(2 * 8 * MIB);
         run(60, false, _ -> 2);
@@ -161,13 +177,13 @@ class RateControllerTest {
     private List<Double> run(int seconds, boolean working, DoubleUnaryOperator flushMillis) {
         List<Double> rates = new ArrayList<>();
         for (long millis = 0; millis < seconds * 1_000L; millis += TICK_MILLIS) {
-            double rate = working ? Math.min(MOST, pace.rate()) : 0;
+            double rate = working ? Math.min(MOST, pace.ownRate() / 2) : 0;
             pace.observeAppend();
             for (int flush = 0; flush < FLUSHES_PER_TICK; flush++) {
                 stats.record(timing, (long) (1e6 * flushMillis.applyAsDouble(rate)));
             }
             pace.tick(TICK_MILLIS, 2 * rate * TICK_MILLIS / 1e3, storageIsBehind);
-            rates.add(pace.rate());
+            rates.add(pace.ownRate() / 2);
         }
         return rates;
     }

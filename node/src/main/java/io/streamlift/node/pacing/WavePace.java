@@ -1,0 +1,84 @@
+package io.streamlift.node.pacing;
+
+/**
+ * The rates at which one shard should work on waves. Each is the work that is left, divided by the time that is left for it. The harm
+ * to appends grows faster than the pace, so an even one does the least. See journal/what-a-wave-costs-appends.md.
+ */
+final class WavePace {
+    /** With the time that a node takes to hear of a wave and to end its last moves, that is under two minutes. */
+    private static final long AIM_MILLIS = 108_000;
+
+    /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
+    private static final double MOST_CATCH_UP = 1.25;
+
+    /**
+     * Most appends go to long streams that are busy, and each of their events that comes during the copy must be copied too. So those
+     * copies have a time of their own. A byte costs a loop much less than its share of a start.
+     */
+    private static final long BUSY_MILLIS = 15_000;
+
+    private static final long LEAST_BUSY_MILLIS = 4_000;
+    private static final double MOST_BUSY_RATE = 64 << 20;
+
+    /** What a shard may send whatever the strain, for handing back and cleaning up. */
+    private static final double FLOOR = 2 * RateController.FLOOR;
+
+    /** In a wave, its floor is what the {@link WaveOutlook#usual} pace needs, within these bounds. */
+    private static final double LEAST_WAVE_FLOOR = 4 << 20;
+
+    private static final double MOST_WAVE_FLOOR = 24 << 20;
+
+    /**
+     * In the units of {@link Cost}, a second.
+     *
+     * @param floor applies whatever the strain
+     * @param aim applies while appends are within their margin
+     * @param due is what the operators' deadlines ask
+     * @param longToShort how much of the aim is for long copies, as a multiple of the rest
+     */
+    record Rates(double floor, double aim, double due, double longToShort) {}
+
+    final StreamCosts costs = new StreamCosts();
+
+    private WaveOutlook outlook = WaveOutlook.NONE;
+    private double done;
+
+    void expect(WaveOutlook latest) {
+        if (!outlook.hasWaves()) {
+            costs.forget();
+        }
+        if (!outlook.hasWaves() || latest.ageMillis() < outlook.ageMillis()) {
+            done = 0;
+        }
+        outlook = latest;
+    }
+
+    void spent(double cost) {
+        done += cost;
+    }
+
+    Rates rates(LongCopies.Left copies) {
+        if (!outlook.hasWaves()) {
+            return new Rates(FLOOR, Double.MAX_VALUE, 0, 1);
+        }
+        double costOfAStream = costs.ofOneIn(outlook.streamsLeft());
+        double shortWork = outlook.streamsLeft() * costOfAStream;
+        double longWork = copies.bytes() - copies.busyBytes();
+        double left = Math.max(1, shortWork + longWork);
+        double even = Math.min(
+                perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis())),
+                MOST_CATCH_UP * perSecond(done + left, AIM_MILLIS));
+        double busy = Math.min(
+                MOST_BUSY_RATE,
+                perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
+        return new Rates(
+                Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
+                Math.max(FLOOR, even + busy),
+                outlook.due().rate(costOfAStream, copies.dueBytes()),
+                (busy + even * longWork / left) / Math.max(1, even * shortWork / left));
+    }
+
+    private static double perSecond(double work, long millis) {
+        return work * 1e3 / (double) millis;
+    }
+}
