@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
  * lease only saves work.
  */
 public final class Collector {
-    private static final long PERIOD_MILLIS = 250;
+    static final long PERIOD_MILLIS = 250;
+
     private static final long VIEW_PERIOD_MILLIS = 2_000;
     private static final long NODE_TIMEOUT_MILLIS = 2_000;
     private static final long APPEND_TIMEOUT_MILLIS = 10_000;
@@ -35,7 +36,7 @@ public final class Collector {
 
     private static final class Source {
         final int node;
-        final Map<StreamName, Notice> toConfirm = new LinkedHashMap<>();
+        final Map<StreamName, Notice.Confirmation> toConfirm = new LinkedHashMap<>();
         boolean asked;
         int unstored;
 
@@ -136,7 +137,7 @@ public final class Collector {
             return;
         }
         source.asked = true;
-        List<Notice> confirmed = List.copyOf(source.toConfirm.values());
+        List<Notice.Confirmation> confirmed = List.copyOf(source.toConfirm.values());
         source.toConfirm.clear();
         driver.client()
                 .askNode(
@@ -185,16 +186,16 @@ public final class Collector {
         offer.nodes().stream().forEach(node -> {
             Source source = sources.get(node);
             if (source != null && source.toConfirm.size() < Request.Collect.MAX_CONFIRMED) {
-                source.toConfirm.merge(offer.notice().stream(), offer.notice(), Collector::later);
+                source.toConfirm.merge(offer.notice().stream(), offer.confirmation(), Collector::later);
             }
         });
     }
 
-    private static Notice later(Notice one, Notice other) {
+    private static Notice.Confirmation later(Notice.Confirmation waiting, Notice.Confirmation newer) {
         int order = Comparator.comparingInt(Notice::recoveryEpoch)
                 .thenComparingLong(Notice::toExclusive)
                 .thenComparingLong(Notice::firstKept)
-                .compare(one, other);
-        return order >= 0 ? one : other;
+                .compare(waiting.notice(), newer.notice());
+        return order > 0 ? waiting : newer;
     }
 }
