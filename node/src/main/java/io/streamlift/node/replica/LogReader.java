@@ -7,7 +7,6 @@ import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.LoggedErasures;
 import io.streamlift.node.log.Point;
 import io.streamlift.node.log.Run;
-import io.streamlift.node.log.Runs;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.outbox.Membership;
 import io.streamlift.node.outbox.Peers;
@@ -147,18 +146,24 @@ public final class LogReader {
     }
 
     /**
-     * Reads a page of the sealed ids before a position, as {@link ShardStorage#readIds} does.
+     * Reads a page of the sealed ids between two positions, as {@link ShardStorage#readIds} does.
      *
      * @param stillWanted as for {@link #events}
      */
     public void ids(
-            Replica replica, long end, long sinceMillis, BooleanSupplier stillWanted, Consumer<List<SealedIds>> done) {
+            Replica replica,
+            long from,
+            long end,
+            long sinceMillis,
+            BooleanSupplier stillWanted,
+            Consumer<List<SealedIds>> done) {
         Runnable read = () -> {
             forIds.reserve(ID_PAGE_BYTES);
-            storage.readIds(replica.stream(), replica.log().floor(), end, sinceMillis, IDS_PER_PAGE, page -> {
-                forIds.settle(ID_PAGE_BYTES, 0);
-                done.accept(page);
-            });
+            storage.readIds(
+                    replica.stream(), Math.max(from, replica.log().floor()), end, sinceMillis, IDS_PER_PAGE, page -> {
+                        forIds.settle(ID_PAGE_BYTES, 0);
+                        done.accept(page);
+                    });
         };
         if (forIds.hasRoom()) {
             read.run();
@@ -195,9 +200,16 @@ public final class LogReader {
             return;
         }
         sealedRuns(replica, from, split, backward, maxBytes, false, runs -> {
-            EventBlock old = Runs.events(runs, from, split, backward, Integer.MAX_VALUE);
-            boolean adjacent = backward || from + old.count() == split;
-            done.accept(adjacent && recent.count() > 0 ? EventBlock.concat(List.of(old, recent)) : old);
+            List<EventBlock> blocks = new ArrayList<>(runs.size() + 1);
+            long end = from;
+            for (Run run : runs) {
+                blocks.add(run.between(from, split));
+                end += blocks.getLast().count();
+            }
+            if ((backward || end == split) && recent.count() > 0) {
+                blocks.add(recent);
+            }
+            done.accept(EventBlock.concat(blocks));
         });
     }
 
