@@ -38,6 +38,9 @@ public final class MoveScheduler {
         USUAL
     }
 
+    /** More than a shard will ever take. */
+    private static final long FIRST_USUAL_ORDER = 1L << 60;
+
     /** A job asks for more streams once fewer of its own than this are waiting. */
     private static final int HUNGRY_BELOW = 4_096;
 
@@ -80,14 +83,22 @@ public final class MoveScheduler {
             long order = switch (precedence) {
                 case FIRST -> -taken;
                 case ACTIVE -> taken;
-                case USUAL -> MoveTask.FIRST_USUAL_ORDER + taken;
+                case USUAL -> FIRST_USUAL_ORDER + taken;
             };
             if (job.kind() == Job.Kind.DROP) {
-                drop(new MoveTask(item, job, order, one));
+                drop(new MoveTask(item, job, order, 0, one));
             } else {
-                enqueue(new MoveTask(item, job, order, one));
+                boolean isInMemory = precedence != Precedence.USUAL && job.kind() == Job.Kind.WAVE;
+                enqueue(new MoveTask(item, job, order, isInMemory ? bytesToCopy(item) : 0, one));
             }
         }
+    }
+
+    private long bytesToCopy(WorkItem item) {
+        int copies = item.record().isMoving()
+                ? 0
+                : item.target().count(node -> !item.record().quorum().contains(node));
+        return copies * shard.cache.copyBytesIfCached(item.stream());
     }
 
     /** Runs the task once there is room for more of the job's streams. */
@@ -153,13 +164,17 @@ public final class MoveScheduler {
         }
         queues.computeIfAbsent(route, _ -> new PriorityQueue<>(Comparator.comparingLong(MoveTask::order)))
                 .add(task);
-        shard.pacer.streamCosts().countActive(task.active() ? 1 : 0);
+        if (task.knownBytes() > 0) {
+            shard.pacer.streamCosts().addKnown(task.knownBytes());
+        }
         waitingByJob.merge(task.job().id(), 1, Integer::sum);
         requestStart(route);
     }
 
     private void dequeued(MoveTask task) {
-        shard.pacer.streamCosts().countActive(task.active() ? -1 : 0);
+        if (task.knownBytes() > 0) {
+            shard.pacer.streamCosts().removeKnown(task.knownBytes());
+        }
         Integer waiting =
                 waitingByJob.merge(task.job().id(), -1, (count, less) -> count + less == 0 ? null : count + less);
         Runnable ready = waiting == null || waiting < HUNGRY_BELOW
@@ -304,11 +319,10 @@ public final class MoveScheduler {
             if (!task.item().record().isMoving()
                     && record.next().equals(task.item().target())) {
                 replica.setMoveJob(record.epoch(), task.cappedBy());
-                if (task.job().kind() == Job.Kind.WAVE) {
+                if (task.job().kind() == Job.Kind.WAVE && task.knownBytes() == 0) {
                     shard.pacer
                             .streamCosts()
-                            .began(
-                                    task.active(),
+                            .sample(
                                     replica.state().copyBytes(),
                                     task.newcomers().size());
                 }

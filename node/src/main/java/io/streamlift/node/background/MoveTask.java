@@ -9,19 +9,12 @@ import io.streamlift.protocol.registry.WorkItem;
  * One stream of a job.
  *
  * @param order its place among all that the shard has taken, which is negative if it goes before all others
+ * @param knownBytes what its move will copy, or 0 if that is not known yet
  * @param done tells the job's pass to wait for it no longer
  */
-record MoveTask(WorkItem item, Job job, long order, Runnable done) {
+record MoveTask(WorkItem item, Job job, long order, long knownBytes, Runnable done) {
     /** The streams that wait for the same other nodes. Those that are left for the next pass still take their turn, which bounds a pass's pace. */
     record Route(NodeList nodes, boolean urgent, boolean due, long cappedBy, boolean leftForLater) {}
-
-    /** The order of the streams that are not being written begins here, beyond any that a shard will take. */
-    static final long FIRST_USUAL_ORDER = 1L << 60;
-
-    /** Whether a wave takes it early, since it is being written. */
-    boolean active() {
-        return order < FIRST_USUAL_ORDER && job.kind() == Job.Kind.WAVE;
-    }
 
     boolean ahead() {
         return order < 0;

@@ -9,7 +9,7 @@ final class LongCopies {
     /** A copy that has not asked for more so long after its last grant has ended, or is held up by something other than the pace. */
     private static final long GRANT_NANOS = 1_000_000_000;
 
-    /** The bytes that are left: of all the copies, of those whose streams are being appended to, and of those with a deadline. */
+    /** The bytes that are left: of all the copies, of the {@linkplain Pacer.Copy#isBusyGiant busy giants}, and of those with a deadline. */
     record Left(double bytes, double busyBytes, double dueBytes) {}
 
     private record Key(StreamName stream, int node) {}
@@ -37,7 +37,7 @@ final class LongCopies {
         long dueBytes = 0;
         for (Open open : copies.values()) {
             bytes += open.leftBytes();
-            busyBytes += open.copy().busy() ? open.leftBytes() : 0;
+            busyBytes += open.copy().isBusyGiant() ? open.leftBytes() : 0;
             dueBytes += open.copy().due() ? open.leftBytes() : 0;
         }
         return new Left((double) bytes, (double) busyBytes, (double) dueBytes);

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Admission control for one shard's background work: copying, verifying and freeing copies, and starting moves or other elections.
  * {@link RateController} says how much the shard can bear, {@link Budgets} whether there is room, and this class what goes next.
  *
- * <p>Repairs go before everything else: first those of busy streams, then those of short ones. The rest of the budget is divided
- * between long copies and other work so that each ends in its time ({@link WavePace}).
+ * <p>Repairs go before everything else: first those of busy streams, then those of short ones. Of the rest of the budget, very long
+ * streams that are being written get most. What they leave is divided between long copies and other work by what each has left.
  *
  * <p>Starts are charged one at a time. A batch that overdrew the budget would leave a long copy one grant for each batch, whatever its share.
  */
@@ -56,6 +56,9 @@ public final class Pacer {
 
     private static final double MOST_LONG_WEIGHT = 16;
 
+    /** Against that of all other work together. */
+    private static final double BUSY_GIANTS_WEIGHT = 8;
+
     /** A node that takes less than this share of what the shard could send holds up the streams that wait behind its own. */
     private static final double LAGGARD_SHARE = 0.125;
 
@@ -78,6 +81,11 @@ public final class Pacer {
             boolean urgent,
             boolean due,
             long job) {
+        /** Most appends go to such streams, and all that they add during the copy must be copied too. */
+        boolean isBusyGiant() {
+            return busy && totalBytes >= StreamCosts.GIANT_BYTES;
+        }
+
         private Demand demand() {
             return new Demand(NodeList.of(node), urgent, due, job);
         }
@@ -112,6 +120,7 @@ public final class Pacer {
     private final Share longRepairs = repairs.add(1);
 
     private final FairQueue others = new FairQueue();
+    private final Share busyGiants = others.add(BUSY_GIANTS_WEIGHT);
     private final Share longWork = others.add(LEAST_LONG_WEIGHT);
     private final Share shortWork = others.add(1);
 
@@ -141,7 +150,7 @@ public final class Pacer {
         Share share = shareOf(copy);
         boolean isLong = share.equals(longWork) || share.equals(longRepairs);
         long rank = !isLong ? Long.MAX_VALUE : copy.busy() ? 0 : copy.begun();
-        if (share.equals(longWork)) {
+        if (share.equals(longWork) || share.equals(busyGiants)) {
             longCopies.waits(copy);
         }
         share.begun.add(copy.demand(), ++sequence, rank, new Grant(copy, latest, granted));
@@ -244,13 +253,13 @@ public final class Pacer {
         }
         WavePace.Rates rates = waves.rates(longCopies.left(host.nanoTime()));
         longWork.weight = Math.clamp(rates.longToShort(), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
+        busyGiants.weight = BUSY_GIANTS_WEIGHT * (longWork.weight + shortWork.weight);
         pace.setOwnFloor(rates.floor());
         pace.setAim(rates.aim());
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
         budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : rates.due());
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
-        reviewCapped(longWork);
-        reviewCapped(shortWork);
+        List.of(busyGiants, longWork, shortWork).forEach(this::reviewCapped);
     }
 
     /** What the waiting work was held by when it was last offered a turn. */
@@ -263,7 +272,8 @@ public final class Pacer {
 
     /** The streams whose copies wait because their caps are not known, and then, if wanted, those whose caps are used up. */
     public List<StreamName> heldByCaps(boolean usedUpToo, int most) {
-        return Stream.concat(longWork.begun.steps(), shortWork.begun.steps())
+        return Stream.of(busyGiants, longWork, shortWork)
+                .flatMap(share -> share.begun.steps())
                 .flatMap(step -> step instanceof Grant grant ? Stream.of(grant.copy()) : Stream.empty())
                 .filter(copy -> usedUpToo ? !caps.isOpen(copy.job()) : !caps.isKnown(copy.job()))
                 .sorted(Comparator.comparing(copy -> caps.isKnown(copy.job())))
@@ -293,7 +303,7 @@ public final class Pacer {
         if (copy.urgent()) {
             return copy.busy() ? busyRepairs : isLong ? longRepairs : shortRepairs;
         }
-        return isLong ? longWork : shortWork;
+        return copy.isBusyGiant() ? busyGiants : isLong ? longWork : shortWork;
     }
 
     private void schedule() {
@@ -319,8 +329,13 @@ public final class Pacer {
 
     private boolean runNext() {
         return repairs.serve(share -> resume(share) || (repairs.begun() < MANY_COPIES && start(share)))
-                || (longWork.begun.size() >= MANY_COPIES && resume(longWork))
-                || others.serve(share -> resume(share) || (!registry.isBackedUp(budgets.isHurried()) && start(share)));
+                || others.serve(share -> resume(share) || (share.equals(shortWork) && startOther()));
+    }
+
+    /** While many long copies wait, their next step takes the place of a start. */
+    private boolean startOther() {
+        return (longWork.begun.size() >= MANY_COPIES && resume(longWork))
+                || (!registry.isBackedUp(budgets.isHurried()) && start(shortWork));
     }
 
     private boolean resume(Share share) {

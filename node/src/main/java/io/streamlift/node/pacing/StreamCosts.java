@@ -1,61 +1,58 @@
 package io.streamlift.node.pacing;
 
 /**
- * Estimates what the streams that a shard has yet to move will cost, from those that it has begun. Active streams go first, and are
- * much longer than idle ones, so each kind has its own mean.
+ * Estimates what the streams that a shard has yet to move will cost. Active streams go first and hold most of the bytes, so no mean
+ * would do for them. They are in memory, and are counted one by one. The others are taken to be like those of them that have begun.
  */
 public final class StreamCosts {
     /** Streams that are longer than this are too few to be part of a mean. They count once their copies have begun. */
-    private static final long GIANT_BYTES = 16 << 20;
+    static final long GIANT_BYTES = 16 << 20;
 
-    private static final class Mean {
-        /** It is of about this many streams. */
-        private static final double MEMORY_STREAMS = 20_000;
+    /** The mean is of about this many streams. */
+    private static final double MEMORY_STREAMS = 20_000;
 
-        /** Until it has seen this share of those that are left, the others count as empty. One long stream would set the pace otherwise. */
-        private static final double TRUSTED_SHARE = 1 / 16.0;
+    /** Until it has seen this share of those that are left, the rest of the share count as empty. One long stream would set the pace otherwise. */
+    private static final double TRUSTED_SHARE = 1 / 16.0;
 
-        private double streams;
-        private double bytes;
+    private int knownStreams;
+    private long knownBytes;
+    private double sampledStreams;
+    private double sampledBytes;
 
-        void add(long copyBytes) {
-            bytes += (double) copyBytes;
-            if (++streams > 2 * MEMORY_STREAMS) {
-                streams /= 2;
-                bytes /= 2;
-            }
-        }
-
-        double bytesOf(double streamsLeft) {
-            return streamsLeft * bytes / Math.max(streams, Math.clamp(TRUSTED_SHARE * streamsLeft, 1, MEMORY_STREAMS));
-        }
+    /** Notes that a stream has begun to wait for its turn, and that its move will copy so much. */
+    public void addKnown(long bytes) {
+        knownStreams++;
+        knownBytes += bytes;
     }
 
-    private Mean active = new Mean();
-    private Mean idle = new Mean();
-    private int activeWaiting;
-
-    /** Counts the active streams that wait for their turns. */
-    public void countActive(int change) {
-        activeWaiting += change;
+    public void removeKnown(long bytes) {
+        knownStreams--;
+        knownBytes -= bytes;
     }
 
-    /** Notes that a move has begun which sends that many copies of a history. */
-    public void began(boolean isActive, long historyBytes, int copies) {
+    /** Notes that the move of a stream whose length was not known has begun, and sends that many copies of a history. */
+    public void sample(long historyBytes, int copies) {
         if (historyBytes < GIANT_BYTES) {
-            (isActive ? active : idle).add(historyBytes * copies);
+            sampledBytes += (double) (historyBytes * copies);
+            if (++sampledStreams > 2 * MEMORY_STREAMS) {
+                sampledStreams /= 2;
+                sampledBytes /= 2;
+            }
         }
     }
 
     /** The next wave may be of quite other streams. */
-    void forget() {
-        active = new Mean();
-        idle = new Mean();
+    void forgetSamples() {
+        sampledStreams = 0;
+        sampledBytes = 0;
     }
 
     /** The mean cost of one of the streams that are left. */
     double ofOneIn(double streamsLeft) {
-        double all = Math.max(1, Math.max(streamsLeft, activeWaiting));
-        return Pacer.START_COST + (active.bytesOf(activeWaiting) + idle.bytesOf(all - activeWaiting)) / all;
+        double all = Math.max(1, Math.max(streamsLeft, knownStreams));
+        double unknown = all - knownStreams;
+        double meanBytes =
+                sampledBytes / Math.max(sampledStreams, Math.clamp(TRUSTED_SHARE * unknown, 1, MEMORY_STREAMS));
+        return Pacer.START_COST + ((double) knownBytes + unknown * meanBytes) / all;
     }
 }

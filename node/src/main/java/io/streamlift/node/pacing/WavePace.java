@@ -6,15 +6,12 @@ package io.streamlift.node.pacing;
  */
 final class WavePace {
     /** With the time that a node takes to hear of a wave and to end its last moves, that is under two minutes. */
-    private static final long AIM_MILLIS = 108_000;
+    private static final long AIM_MILLIS = 112_000;
 
     /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
     private static final double MOST_CATCH_UP = 1.25;
 
-    /**
-     * Most appends go to long streams that are busy, and each of their events that comes during the copy must be copied too. So those
-     * copies have a time of their own. A byte costs a loop much less than its share of a start.
-     */
+    /** Busy giants have this long. The shard's other work waits for them, so it seldom needs much more than its even pace. */
     private static final long BUSY_MILLIS = 15_000;
 
     private static final long LEAST_BUSY_MILLIS = 4_000;
@@ -34,7 +31,7 @@ final class WavePace {
      * @param floor applies whatever the strain
      * @param aim applies while appends are within their margin
      * @param due is what the operators' deadlines ask
-     * @param longToShort how much of the aim is for long copies, as a multiple of the rest
+     * @param longToShort the work of long copies other than busy giants, as a multiple of that of starts and short copies
      */
     record Rates(double floor, double aim, double due, double longToShort) {}
 
@@ -45,7 +42,7 @@ final class WavePace {
 
     void expect(WaveOutlook latest) {
         if (!outlook.hasWaves()) {
-            costs.forget();
+            costs.forgetSamples();
         }
         if (!outlook.hasWaves() || latest.ageMillis() < outlook.ageMillis()) {
             done = 0;
@@ -64,7 +61,7 @@ final class WavePace {
         double costOfAStream = costs.ofOneIn(outlook.streamsLeft());
         double shortWork = outlook.streamsLeft() * costOfAStream;
         double longWork = copies.bytes() - copies.busyBytes();
-        double left = Math.max(1, shortWork + longWork);
+        double left = Math.max(1, shortWork + copies.bytes());
         double even = Math.min(
                 perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis())),
                 MOST_CATCH_UP * perSecond(done + left, AIM_MILLIS));
@@ -73,9 +70,9 @@ final class WavePace {
                 perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
         return new Rates(
                 Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
-                Math.max(FLOOR, even + busy),
+                Math.max(FLOOR, Math.max(even, busy)),
                 outlook.due().rate(costOfAStream, copies.dueBytes()),
-                (busy + even * longWork / left) / Math.max(1, even * shortWork / left));
+                longWork / Math.max(1, shortWork));
     }
 
     private static double perSecond(double work, long millis) {

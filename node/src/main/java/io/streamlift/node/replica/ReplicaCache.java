@@ -137,6 +137,16 @@ public final class ReplicaCache {
         return replicas.get(stream);
     }
 
+    /** About what a copy of the stream would take, or 0 if it is not in memory. This does not count as a use. */
+    public long copyBytesIfCached(StreamName stream) {
+        Replica replica = replicas.get(stream);
+        if (replica != null) {
+            return replica.state().copyBytes();
+        }
+        int row = rows.find(stream);
+        return row == RowTable.NONE ? 0 : rows.decodeState(row, stream).copyBytes();
+    }
+
     /** Whether the stream is in memory, and has changed since it was last sealed. This does not count as a use. */
     public boolean isDirty(StreamName stream) {
         Replica replica = replicas.get(stream);

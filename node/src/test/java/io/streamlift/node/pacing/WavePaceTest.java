@@ -32,10 +32,10 @@ class WavePaceTest {
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void streamsOfVeryUnevenLengthsGoAtAnEvenPaceAndEndInTime(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        add(active, 1_800, () -> (long) (20_000 * Math.exp(1.5 * random.nextGaussian())));
+        LongStream.rangeClosed(1, 1_800).forEach(rank -> active.add(15_000_000 / rank + 100_000));
         add(idle, 34_000, () -> (long) (2_000 * Math.exp(1.8 * random.nextGaussian())));
 
-        assertThat(play(WavePace.Rates::aim)).isBetween(100_000L, 110_000L);
+        assertThat(play(WavePace.Rates::aim)).isBetween(105_000L, 115_000L);
 
         double mean = ratesBySecond.stream().mapToDouble(rate -> rate).average().orElseThrow();
         assertThat(Collections.max(ratesBySecond)).isLessThan(1.3 * mean);
@@ -49,7 +49,7 @@ class WavePaceTest {
 
         play(WavePace.Rates::aim);
 
-        assertThat(ratesBySecond).allMatch(rate -> rate < 1.2 * (36_500.0 * Pacer.START_COST + 500 * 300_000) / 108);
+        assertThat(ratesBySecond).allMatch(rate -> rate < 1.2 * (36_500.0 * Pacer.START_COST + 500 * 300_000) / 112);
     }
 
     @Test
@@ -59,7 +59,7 @@ class WavePaceTest {
 
         long millis = play(WavePace.Rates::aim);
 
-        assertThat(millis).isLessThan(110_000);
+        assertThat(millis).isLessThan(115_000);
         assertThat(busyEndedMillis).isBetween(10_000L, millis / 5);
     }
 
@@ -70,7 +70,7 @@ class WavePaceTest {
 
         play(WavePace.Rates::aim);
 
-        assertThat(ratesBySecond).allMatch(rate -> rate < 1.3 * 36_000 * (Pacer.START_COST + 16_000) / 108);
+        assertThat(ratesBySecond).allMatch(rate -> rate < 1.3 * 36_000 * (Pacer.START_COST + 16_000) / 112);
     }
 
     @ParameterizedTest
@@ -87,7 +87,7 @@ class WavePaceTest {
 
     /** Returns how long the wave took. */
     private long play(ToDoubleFunction<WavePace.Rates> allowed) {
-        pace.costs.countActive(active.size());
+        active.forEach(pace.costs::addKnown);
         double budget = 0;
         long millis = 0;
         for (; !active.isEmpty() || !idle.isEmpty(); millis += STEP_MILLIS) {
@@ -101,8 +101,7 @@ class WavePaceTest {
                 ratesBySecond.add(rate);
             }
             double work = rate * STEP_MILLIS / 1e3;
-            double longToShort = Math.max(1, rates.longToShort());
-            double copied = Math.min(busyBytes, work * longToShort / (1 + longToShort));
+            double copied = Math.min(busyBytes, work * 8 / 9);
             busyBytes -= copied;
             busyEndedMillis = copied > 0 ? millis : busyEndedMillis;
             pace.spent(copied);
@@ -117,8 +116,11 @@ class WavePaceTest {
     private double moveNext() {
         boolean isActive = !active.isEmpty();
         long bytes = (isActive ? active : idle).remove();
-        pace.costs.countActive(isActive ? -1 : 0);
-        pace.costs.began(isActive, bytes, 1);
+        if (isActive) {
+            pace.costs.removeKnown(bytes);
+        } else {
+            pace.costs.sample(bytes, 1);
+        }
         pace.spent((double) (Pacer.START_COST + bytes));
         return (double) (Pacer.START_COST + bytes);
     }
