@@ -329,13 +329,12 @@ public final class Pacer {
 
     private boolean runNext() {
         return repairs.serve(share -> resume(share) || (repairs.begun() < MANY_COPIES && start(share)))
-                || others.serve(share -> resume(share) || (share.equals(shortWork) && startOther()));
+                || others.serve(share -> resume(share) || (mayStartOthers() && start(share)));
     }
 
-    /** While many long copies wait, their next step takes the place of a start. */
-    private boolean startOther() {
-        return (longWork.begun.size() >= MANY_COPIES && resume(longWork))
-                || (!registry.isBackedUp(budgets.isHurried()) && start(shortWork));
+    private boolean mayStartOthers() {
+        return (longWork.begun.size() < MANY_COPIES || longWork.begun.next(budgets::hasRoom) == null)
+                && !registry.isBackedUp(budgets.isHurried());
     }
 
     private boolean resume(Share share) {
