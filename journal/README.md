@@ -80,6 +80,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A digest of the registry's state](registry-digest.md)
 - [A registry for 5,000 nodes](registry-scale.md)
 - [100,000 moves a second](registry-moves.md)
+- [What a move costs among 38 million records](cost-of-a-move.md)
 - [A node's peers must not grow with the cluster](few-peers.md)
 - [Few peers and even load](registry-placement.md)
 - [How a registry member restarts](registry-restarts.md)
@@ -116,6 +117,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Many tails on one connection](many-tails.md)
 - [What HTTP, gRPC and the command line cost](interfaces.md)
 - [Retention for a prefix](retention-by-prefix.md)
+- [The factor of new streams](default-factors.md)
+- [The audit trail, and tokens that expire](audit-trail.md)
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
 - [One gateway under HTTP and gRPC](gateway.md)
