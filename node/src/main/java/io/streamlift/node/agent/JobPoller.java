@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class JobPoller {
     private static final int PAGE = 512;
+
+    /** A loop takes a page in at once, and appends wait meanwhile. So a wave that is in no hurry has small ones. */
+    private static final int UNHURRIED_PAGE = 128;
+
     private static final long PAUSE_MILLIS = 300;
 
     /** Copies that have left are kept for a while, so most passes over them find nothing to do. */
@@ -109,9 +113,11 @@ final class JobPoller {
                 pause();
             } else if (listed && !asking && !atEnd) {
                 asking = true;
+                boolean unhurried = job.kind() == Job.Kind.WAVE && job.paced() && job.millisLeft() == 0;
+                int page = unhurried ? UNHURRIED_PAGE : PAGE;
                 home.host.ask(
                         new NodeRequest.FindWork(
-                                home.self(), job.id(), after, PAGE, avoided, List.of(), firstPass, stragglers),
+                                home.self(), job.id(), after, page, avoided, List.of(), firstPass, stragglers),
                         this::take);
             }
         }
@@ -176,6 +182,8 @@ final class JobPoller {
     private NodeList avoided = NodeList.EMPTY;
     private NodeList stragglers = NodeList.EMPTY;
     private List<Job> limits = List.of();
+    private int openForWaves = Job.NO_LIMIT;
+    private int openForRepair = Job.NO_LIMIT;
     private boolean hadWaves;
     private boolean inMaintenance;
     private ClusterView lastView;
@@ -208,6 +216,7 @@ final class JobPoller {
             }
         }
         limit(jobs);
+        limitOpenMoves(jobs);
         hurry(jobs);
         hurryRepair(jobs);
         if (!jobs.isEmpty()) {
@@ -287,5 +296,23 @@ final class JobPoller {
             boolean byFeedback = waves.isEmpty() || waves.stream().anyMatch(Job::paced);
             shards.tell(shard -> shard.context().pacer.limit(present, shards.count(), byFeedback));
         }
+    }
+
+    private void limitOpenMoves(List<Job> jobs) {
+        int forWaves = openMovesOfAShard(jobs, Job.Kind.WAVE);
+        int forRepair = openMovesOfAShard(jobs, Job.Kind.REPAIR);
+        if (forWaves != openForWaves || forRepair != openForRepair) {
+            openForWaves = forWaves;
+            openForRepair = forRepair;
+            shards.tell(shard -> shard.moveScheduler().limitOpenMoves(forWaves, forRepair));
+        }
+    }
+
+    private int openMovesOfAShard(List<Job> jobs, Job.Kind kind) {
+        return jobs.stream()
+                .filter(job -> job.kind() == kind && job.mostOpenMoves() != Job.NO_LIMIT)
+                .mapToInt(job -> Math.max(1, job.mostOpenMoves() / shards.count()))
+                .findFirst()
+                .orElse(Job.NO_LIMIT);
     }
 }

@@ -86,11 +86,19 @@ public final class MoveScheduler {
                 case USUAL -> FIRST_USUAL_ORDER + taken;
             };
             if (job.kind() == Job.Kind.DROP) {
-                drop(new MoveTask(item, job, order, one));
+                drop(new MoveTask(item, job, order, 0, one));
             } else {
-                enqueue(new MoveTask(item, job, order, one));
+                boolean isInMemory = precedence != Precedence.USUAL && job.kind() == Job.Kind.WAVE;
+                enqueue(new MoveTask(item, job, order, isInMemory ? bytesToCopy(item) : 0, one));
             }
         }
+    }
+
+    private long bytesToCopy(WorkItem item) {
+        int copies = item.record().isMoving()
+                ? 0
+                : item.target().count(node -> !item.record().quorum().contains(node));
+        return copies * shard.cache.copyBytesIfCached(item.stream());
     }
 
     /** Runs the task once there is room for more of the job's streams. */
@@ -112,6 +120,11 @@ public final class MoveScheduler {
                 release(route);
             }
         }
+    }
+
+    /** Takes how many moves this shard may have open, or {@link Job#NO_LIMIT}. */
+    public void limitOpenMoves(int forWaves, int forRepair) {
+        open.limit(forWaves, forRepair);
     }
 
     /** The targets that the registry should pass over where it has others as good. */
@@ -156,11 +169,17 @@ public final class MoveScheduler {
         }
         queues.computeIfAbsent(route, _ -> new PriorityQueue<>(Comparator.comparingLong(MoveTask::order)))
                 .add(task);
+        if (task.knownBytes() > 0) {
+            shard.pacer.streamCosts().addKnown(task.knownBytes());
+        }
         waitingByJob.merge(task.job().id(), 1, Integer::sum);
         requestStart(route);
     }
 
     private void dequeued(MoveTask task) {
+        if (task.knownBytes() > 0) {
+            shard.pacer.streamCosts().removeKnown(task.knownBytes());
+        }
         Integer waiting =
                 waitingByJob.merge(task.job().id(), -1, (count, less) -> count + less == 0 ? null : count + less);
         Runnable ready = waiting == null || waiting < HUNGRY_BELOW
@@ -305,6 +324,13 @@ public final class MoveScheduler {
             if (!task.item().record().isMoving()
                     && record.next().equals(task.item().target())) {
                 replica.setMoveJob(record.epoch(), task.cappedBy());
+                if (task.job().kind() == Job.Kind.WAVE && task.knownBytes() == 0) {
+                    shard.pacer
+                            .streamCosts()
+                            .sample(
+                                    replica.state().copyBytes(),
+                                    task.newcomers().size());
+                }
             }
             shard.replicas.learn(replica, record);
             leaders.attend(replica, false);

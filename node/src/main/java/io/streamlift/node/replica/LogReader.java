@@ -160,9 +160,9 @@ public final class LogReader {
             long sinceMillis,
             BooleanSupplier stillWanted,
             Consumer<List<SealedIds>> done) {
-        // A failover asks for the ids of thousands of short streams at once.
-        int bytes = (int)
-                Math.min(ID_PAGE_BYTES, LONE_ID_BYTES * replica.log().last().position());
+        // One position takes one chunk, which is about a piece at most. A failover reads thousands of short logs.
+        int bytes = (int) Math.min(
+                end - from == 1 ? PIECE_BYTES : ID_PAGE_BYTES, LONE_ID_BYTES * replica.log().last().position());
         Runnable read = () -> {
             forIds.reserve(bytes);
             storage.readIds(

@@ -2,6 +2,7 @@ package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Timeline;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -93,8 +94,7 @@ public final class Waves {
     public List<Timeline.Progress> progress() {
         return active.stream()
                 .filter(wave -> wave.counted && wave.state == State.RUNNING)
-                .map(wave ->
-                        new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave, _ -> true))))
+                .map(wave -> new Timeline.Progress(wave.id, Math.max(0, wave.selected - backlog.remaining(wave))))
                 .toList();
     }
 
@@ -154,10 +154,9 @@ public final class Waves {
                 new Wave(++tables.globals.lastWaveId, token, kind, spec, drained, tables.globals.wallMillis, tables);
         if (kind == Kind.DRAIN) {
             wave.counted = true;
-            wave.selected = backlog.remaining(wave, _ -> true);
+            wave.selected = backlog.remaining(wave);
         } else if (kind == Kind.UPGRADE) {
-            counter.recount(other -> other.kind == Kind.UPGRADE
-                    && !other.range.intersect(wave.range).isEmpty());
+            counter.makeWayFor(wave);
         }
         if (!spec.onto().isEmpty()) {
             wave.chosen = all.values().stream()
@@ -166,6 +165,7 @@ public final class Waves {
                     .findFirst()
                     .orElse(wave.id);
         }
+        wave.setsDefault = tables.globals.hasFourthVersion() && spec.setsDefault();
         all.put(wave.id, wave);
         dirty.add(wave);
         reindex();
@@ -179,7 +179,7 @@ public final class Waves {
         wave.state = state;
         dirty.add(wave);
         if (!wave.isActive()) {
-            wave.shortAtEnd = backlog.shortOfGoal(wave, _ -> true);
+            wave.shortAtEnd = backlog.shortOfGoal(wave);
             wave.lostAtEnd = backlog.shortOfGoal(wave, shape -> tables.nodes.isLost(shape.quorum()));
             wave.windingDown = state == State.CANCELLED || movers().contains(wave.id);
             wave.tallies().forEach(RecordCounts::clear);
@@ -188,7 +188,27 @@ public final class Waves {
             wave.endedMillis = tables.globals.wallMillis;
             wave.endedUptimeMillis = tables.globals.nowMillis;
             reindex();
+            leaveDefault(wave);
         }
+    }
+
+    /**
+     * Until now the wave itself has seen to new streams, so one that is cancelled leaves no default behind. Nor does one whose whole prefix a
+     * later wave has already given its own.
+     */
+    private void leaveDefault(Wave wave) {
+        String prefix = wave.spec.selection().prefix();
+        if (hasLeftDefault(wave)
+                && all.tailMap(wave.id, false).values().stream()
+                        .noneMatch(later -> hasLeftDefault(later)
+                                && prefix.startsWith(later.spec.selection().prefix()))) {
+            tables.factorDefaults.setByWave(
+                    wave.id, new FactorDefault(prefix, wave.spec.factor(), wave.spec.delegate()));
+        }
+    }
+
+    private static boolean hasLeftDefault(Wave wave) {
+        return wave.setsDefault && (wave.state == State.DONE || wave.state == State.OVERRULED);
     }
 
     /** A drain that was done is shown as cancelled too, since "done" tells an operator that its node can be removed. */
@@ -341,8 +361,8 @@ public final class Waves {
         counter.tick();
         // The latest first, since an earlier one may wait for it.
         for (Wave wave : List.copyOf(active).reversed()) {
-            if (wave.counted && backlog.remaining(wave, backlog::isAlive) == 0 && backlog.awaitingRepair(wave) == 0) {
-                if (wave.overruled.sum(backlog::isAlive) == 0) {
+            if (wave.counted && !backlog.hasAnyAlive(wave) && backlog.awaitingRepair(wave) == 0) {
+                if (!wave.overruled.any(backlog::isAlive)) {
                     setState(wave, State.DONE);
                 } else if (active.stream().noneMatch(later -> backlog.mayFinish(later, wave))) {
                     setState(wave, State.OVERRULED);

@@ -2,6 +2,8 @@ package io.streamlift.server.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.streamlift.client.Admin;
+import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.Requester;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.access.Caller;
@@ -10,6 +12,7 @@ import io.streamlift.protocol.budget.Budget;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -22,7 +25,8 @@ import java.util.regex.Pattern;
 /**
  * A whole request. What is wrong with it is thrown as {@link ApiException}.
  *
- * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client
+ * @param thread the connection's worker, on which to read and write JSON, so as to hold up neither sockets nor the client. For a
+ *     small append it is the connection's own thread
  * @param connection the connection's share, which knows whom to charge for the request
  */
 record ApiRequest(
@@ -41,6 +45,11 @@ record ApiRequest(
         return new ApiRequest(head, body, thread, traffic, connection, requester.until(caller::hasLostAccess));
     }
 
+    /** An admin for this request's change, which the audit trail records as that caller's. */
+    Admin adminForChange(StreamliftClient client, Caller caller, Duration deadline) {
+        return requester.auditor().adminFor(caller, requester.forChange(client, deadline));
+    }
+
     /** Where to read or write JSON of that size. Small requests never wait behind a large one. */
     Executor threadFor(long bytes) {
         return bytes < Turns.LARGE_BYTES ? thread : traffic.largeJson;
@@ -52,9 +61,9 @@ record ApiRequest(
         if (!path.startsWith("/")) {
             throw ApiException.malformed("the path must begin with /");
         }
-        return Arrays.stream(path.substring(1).split("/", -1))
-                .map(ApiRequest::percentDecode)
-                .toList();
+        List<String> segments = Arrays.asList(path.substring(1).split("/", -1));
+        segments.replaceAll(ApiRequest::percentDecode);
+        return segments;
     }
 
     /** The query parameter's value, or empty if it has none. */
@@ -72,6 +81,9 @@ record ApiRequest(
         // The decoder would drop it and all that follows.
         if (head.uri().indexOf('#') >= 0) {
             throw ApiException.malformed("a # in a path or query is written %23");
+        }
+        if (head.uri().indexOf('?') < 0) {
+            return Map.of();
         }
         Map<String, List<String>> parameters = new LinkedHashMap<>();
         for (String pair :
@@ -117,8 +129,20 @@ record ApiRequest(
         throw ApiException.malformed(what + " must be from " + least + " to " + most + ", not " + text);
     }
 
+    private static boolean isPlainAscii(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) == '%' || text.charAt(i) > '~') {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Strict, where the usual decoders put U+FFFD for bad UTF-8 and so would make two names into one. */
     private static String percentDecode(String segment) {
+        if (isPlainAscii(segment)) {
+            return segment;
+        }
         ByteBuffer bytes = ByteBuffer.allocate(segment.length());
         try {
             int next = 0;
