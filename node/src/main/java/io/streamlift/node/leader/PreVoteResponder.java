@@ -3,7 +3,9 @@ package io.streamlift.node.leader;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -60,6 +62,10 @@ public final class PreVoteResponder {
     }
 
     private int liveLeader(Replica replica, int candidate) {
+        if (shard.load.fitness() == Fitness.SLOW && keepsTheLead(replica)) {
+            // Its clients try the other members by the thousand, and a round for each would keep it slow.
+            return shard.self();
+        }
         Leader leader = leaders.current(replica);
         if (leader != null) {
             leaders.handovers.ifSlow(leader);
@@ -71,6 +77,14 @@ public final class PreVoteResponder {
         // The candidate has evidently missed something.
         leader.confirm();
         return shard.self();
+    }
+
+    private boolean keepsTheLead(Replica replica) {
+        Leader leader = Leaders.of(replica);
+        boolean leads = leader == null
+                ? LeaderTerm.canResume(shard.replication, replica) && leaders.canReachMajority(replica.record())
+                : leader.isLeaderOrCandidate();
+        return leads && !leaders.handovers.wouldAsSlow(replica.record());
     }
 
     /** A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it. */

@@ -162,7 +162,8 @@ public final class LogReader {
             Consumer<List<SealedIds>> done) {
         // One position takes one chunk, which is about a piece at most. A failover reads thousands of short logs.
         int bytes = (int) Math.min(
-                end - from == 1 ? PIECE_BYTES : ID_PAGE_BYTES, LONE_ID_BYTES * replica.log().last().position());
+                end - from == 1 ? PIECE_BYTES : ID_PAGE_BYTES,
+                LONE_ID_BYTES * replica.log().last().position());
         Runnable read = () -> {
             forIds.reserve(bytes);
             storage.readIds(

@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,11 +68,15 @@ class SlowNodeTest {
     void busyNodesThatEachBecomeSlowAsTheyLeadSeldomTradeAStream() {
         keepAllBusy();
         var traffic = new Traffic(cluster, stream, ofMillis(20));
-        long elections = cluster.counters().getOrDefault("elections_won_total", 0L);
+        List<SimNode> leaders = new ArrayList<>(List.of(a));
+        long endNanos = cluster.world().nowNanos() + ofMinutes(2).toNanos();
 
-        for (int second = 0; second < 180; second++) {
+        while (cluster.world().nowNanos() < endNanos) {
             for (SimNode node : cluster.nodes()) {
                 if (stream.inspectOn(node.name()).leading()) {
+                    if (!node.equals(leaders.getLast())) {
+                        leaders.add(node);
+                    }
                     node.disk().slowTo(ofMillis(400));
                 } else {
                     node.disk().recover();
@@ -80,21 +85,20 @@ class SlowNodeTest {
             cluster.runFor(ofSeconds(1));
         }
 
-        assertThat(cluster.counters().getOrDefault("elections_won_total", 0L) - elections)
-                .isBetween(2L, 15L);
+        assertThat(leaders.size()).isBetween(3, 12);
         traffic.finishWithNothingLost();
     }
 
     /** Calls that wait for a late registry do that. */
     private void keepAllBusy() {
-        cluster.registry().lagBy(ofMillis(400));
-        AtomicLong reads = new AtomicLong();
-        cluster.world()
-                .every(
-                        ofMillis(50),
-                        () -> cluster.nodes()
-                                .forEach(node ->
-                                        node.door().readLast(cluster.stream("none/" + reads.incrementAndGet()), true)));
+        cluster.registry().lagBy(ofSeconds(2));
+        AtomicLong created = new AtomicLong();
+        cluster.world().every(ofMillis(40), () -> {
+            for (SimNode node : cluster.nodes()) {
+                SimStream fresh = cluster.stream("new/" + created.incrementAndGet());
+                var _ = node.door().append(fresh, fresh.prepare(Request.ANY_POSITION, "first"), true);
+            }
+        });
         cluster.runFor(ofSeconds(3));
     }
 
