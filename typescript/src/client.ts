@@ -1,3 +1,4 @@
+import { MAX_ITEM_CHARACTERS } from "./batches.js";
 import { Calls } from "./calls.js";
 import { checkpointOf } from "./checkpoints.js";
 import { closed, malformed, StreamliftError, UnknownOutcomeError, WrongPositionError } from "./errors.js";
@@ -58,11 +59,13 @@ export class Streamlift {
     if (expected !== undefined) requireWhole(expected, "expectedPosition");
     const withIds = identified(events);
     const condition = expected === undefined ? "" : `"expected_position":${expected},`;
-    const body = `{${condition}"events":[${withIds.map(encode).join()}]}`;
+    const fields = `${condition}"events":[${withIds.map(encode).join()}]`;
+    const body = `{${fields}}`;
     if (body.length > MAX_BODY_BYTES) throw new StreamliftError("too_large", "an append takes 4 MiB at most");
     const path = `${pathOf(stream)}/events`;
+    const inBatch = body.length < MAX_ITEM_CHARACTERS ? `{"stream":${JSON.stringify(stream)},${fields}}` : undefined;
     const outcome = await this.#calls.run(
-      { method: "POST", path, body, answerHas: "first_position", patienceMillis: PATIENCE_MILLIS },
+      { method: "POST", path, body, inBatch, answerHas: "first_position", patienceMillis: PATIENCE_MILLIS },
       due,
     );
     if (outcome instanceof Failure) {

@@ -1,7 +1,7 @@
 import type { IncomingMessage } from "node:http";
 import { closed, errorOf, StreamliftError, type WireError } from "./errors.js";
+import { messageSplitter } from "./lines.js";
 import { Retries } from "./retries.js";
-import { SseParser } from "./sse.js";
 import { Failure, type Request, type Transport } from "./transport.js";
 
 /** A node sends a comment every 15 s. A machine that loses power closes nothing. */
@@ -89,18 +89,16 @@ export class Session {
 
   #read(response: IncomingMessage): void {
     if (response.statusCode !== 200 || !response.headers["content-type"]?.startsWith("text/event-stream")) {
-      const parts: Buffer[] = [];
-      response.on("data", (part: Buffer) => parts.push(part));
-      response.on("end", () => this.#end(this.transport.failureOf(this.node, response, parts)));
+      this.transport.readFailure(this.node, response, (failure) => this.#end(failure));
       return;
     }
-    const parser = new SseParser((event, id, data) => this.#hear(event, id, data));
+    const split = messageSplitter((event, id, data) => this.#hear(event, id, data));
     response.on("data", (chunk: Buffer) => {
       if (this.#over) return;
       this.#silence.refresh();
       this.#probe.refresh();
       try {
-        parser.take(chunk);
+        split(chunk);
       } catch (error) {
         this.#endAsLost(`a message could not be read: ${String(error)}`);
       }

@@ -22,6 +22,8 @@ export interface Request {
   answerHas: string;
   /** For how long a node may be silent. */
   patienceMillis: number;
+  /** An append's JSON as an item of a batch, if it is small enough to travel in one. */
+  inBatch?: string | undefined;
 }
 
 export class Failure {
@@ -83,7 +85,7 @@ export class Transport {
         });
         response.on("end", () => {
           const json = response.statusCode === 200 ? parseObject(parts) : {};
-          finish(request.answerHas in json ? json : this.failureOf(node, response, parts));
+          finish(request.answerHas in json ? json : this.#failureOf(node, response, parts));
         });
       });
       const silence = setTimeout(abort, millis, `no answer within ${millis} ms`);
@@ -124,20 +126,32 @@ export class Transport {
     };
   }
 
-  /** Of an answer that is not the one that was wanted. */
-  failureOf(node: URL, response: http.IncomingMessage, parts: Buffer[]): Failure {
+  /** Reads an answer that is not the one that was wanted. */
+  readFailure(node: URL, response: http.IncomingMessage, failed: (failure: Failure) => void): void {
+    const parts: Buffer[] = [];
+    response.on("data", (part: Buffer) => parts.push(part));
+    response.on("end", () => failed(this.#failureOf(node, response, parts)));
+  }
+
+  /** Of an error that a node has written. */
+  failureFrom(wire: WireError, retryAfterMillis: number): Failure {
+    const error = errorOf(wire, retryAfterMillis);
+    if (error.code === "rate_limited")
+      this.limitedUntil = Math.max(this.limitedUntil, performance.now() + retryAfterMillis);
+    return new Failure(error, error.code === "unknown");
+  }
+
+  #failureOf(node: URL, response: http.IncomingMessage, parts: Buffer[]): Failure {
     const status = response.statusCode ?? 0;
     const json = parseObject(parts);
     const retryAfterMillis = retryAfterOf(response.headers["retry-after"]);
     if (status === 429) {
-      this.limitedUntil = Math.max(this.limitedUntil, performance.now() + retryAfterMillis);
       const message = "message" in json ? String(json.message) : `${node.origin} answered 429`;
-      return new Failure(errorOf({ error: "rate_limited", message }, retryAfterMillis));
+      return this.failureFrom({ error: "rate_limited", message }, retryAfterMillis);
     }
     if (status !== 200 && "error" in json && typeof json.error === "string") {
-      const error = errorOf(json as WireError);
-      if (status < 500 || error.code === "refused") return new Failure(error);
-      if (error.code === "unknown") return new Failure(error, true);
+      const failure = this.failureFrom(json as WireError, retryAfterMillis);
+      if (status < 500 || failure.inDoubt || failure.error.code === "refused") return failure;
     }
     // A proxy may have passed the request on before it failed.
     const code = status >= 500 || status === 408 ? "refused" : status === 413 ? "too_large" : "misconfigured";

@@ -2,7 +2,13 @@
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
-import { type AppendOptions, RateLimitedError, Streamlift, UnknownOutcomeError } from "@streamlift/client";
+import {
+  type AppendOptions,
+  RateLimitedError,
+  Streamlift,
+  type StreamliftError,
+  UnknownOutcomeError,
+} from "@streamlift/client";
 import { deadNode, eventually, fakeNode, range } from "./helpers.js";
 
 type Answer = (response: ServerResponse) => unknown;
@@ -117,4 +123,59 @@ test("a tail or a worker that finds no node says why", async () => {
     assert.rejects(client.follow("s"), failure),
     assert.rejects(client.joinGroup("g", {}, String), failure),
   ]);
+});
+
+/** A node that answers batches with these lines, and any single append as stored. */
+async function batching(answer: Answer) {
+  const paths: string[] = [];
+  const node = await fakeNode((response, _, request) => {
+    paths.push(request.url ?? "");
+    (request.url === "/v1/batch" ? answer : stored)(response);
+  });
+  const client = new Streamlift({ nodes: [node] });
+  const outcomeOf = (stream: string, given?: AppendOptions) =>
+    client.append(stream, [{ data: 1 }], given).then(
+      ({ firstPosition }) => firstPosition,
+      (error: unknown) => (error as StreamliftError).code,
+    );
+  return { paths, outcomeOf };
+}
+
+const lines =
+  (...all: object[]): Answer =>
+  (response) =>
+    response
+      .writeHead(200, { "content-type": "application/x-ndjson" })
+      .write(all.map((line) => `${JSON.stringify(line)}\n`).join(""));
+
+test("each append of a batch ends alone, and one whose line does not come is in doubt", async () => {
+  const { paths, outcomeOf } = await batching(
+    lines({ index: 2, error: "deleted" }, { index: 0, first_position: 3 }, { index: 3, error: "refused" }),
+  );
+  const outcomes = [outcomeOf("a"), outcomeOf("b", { deadlineMillis: 2_000 }), outcomeOf("c"), outcomeOf("d")];
+  assert.deepEqual(await Promise.all(outcomes), [3, "unknown", "deleted", 7]);
+  assert.deepEqual(paths, ["/v1/batch", "/v1/streams/d/events"]);
+});
+
+test("the appends of a batch that is turned down as a whole go alone", async () => {
+  const { outcomeOf } = await batching(json(400, { error: "malformed" }));
+  assert.deepEqual(await Promise.all([outcomeOf("a"), outcomeOf("b")]), [7, 7]);
+});
+
+test("the retries of a stream that is down leave room for other calls", async () => {
+  const asked = new Set<string>();
+  const held: ServerResponse[] = [];
+  const node = await fakeNode((response, _, { url = "" }) => {
+    if (!url.includes("down")) json(200, { events: [] })(response);
+    else if (asked.has(url)) held.push(response);
+    else refused(response);
+    asked.add(url);
+  });
+  const client = new Streamlift({ nodes: [node], maxRequests: 4 });
+  const down = range(20).map((index) => client.read(`down${index}`).catch(() => undefined));
+  await eventually("all are being retried", () => asked.size === 20 && held.length >= 2);
+  await client.read("up");
+  assert.equal(held.filter((response) => !response.destroyed).length, 2);
+  client.close();
+  await Promise.all(down);
 });
