@@ -334,6 +334,42 @@ paths:
         - { name: expected_version, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
       responses: *defaultChanged
 
+  /v1/batch:
+    post:
+      operationId: appendBatch
+      tags: [streams]
+      summary: Make many small appends in one request. Each succeeds or fails alone.
+      description: Each needs the append right, and counts against the token's limit of requests. The body takes 256 KiB at most.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [appends]
+              properties:
+                appends:
+                  type: array
+                  minItems: 1
+                  maxItems: 256
+                  items:
+                    type: object
+                    required: [stream, events]
+                    properties:
+                      stream: { type: string }
+                      expected_position: { $ref: "#/components/schemas/Count" }
+                      events: { type: array, minItems: 1, items: { $ref: "#/components/schemas/NewEvent" } }
+      responses:
+        "200":
+          description: One line of JSON for each append, as soon as that has ended. An append whose line does not come may be stored.
+          content:
+            application/x-ndjson:
+              schema:
+                type: string
+                description: >-
+                  Each line has the index of its append, and the fields of a single append's answer or Error. A rate_limited also has retry_after_seconds.
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/heads:
     post:
       operationId: heads

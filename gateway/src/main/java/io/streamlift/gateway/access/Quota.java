@@ -56,6 +56,21 @@ public final class Quota {
         bytesMoved.add(carriedBytes);
     }
 
+    /**
+     * Charges a further part of an admitted request as a request of its own. Its bytes have been paid for.
+     *
+     * @throws Denial if the token is over its limit of requests
+     */
+    public void admitAnotherPart() {
+        if (!metered) {
+            return;
+        }
+        if (requests.isLimited()) {
+            takeOneRequest();
+        }
+        requestsAdmitted.increment();
+    }
+
     /** Charges bytes that have been sent to the token. */
     public void sent(long sentBytes) {
         if (metered) {
@@ -145,6 +160,15 @@ public final class Quota {
         }
         requests.take(1, nowNanos);
         bytes.take(carriedBytes, nowNanos);
+    }
+
+    private synchronized void takeOneRequest() {
+        long nowNanos = nowNanos();
+        long noRequestsNanos = requests.emptyNanos(nowNanos);
+        if (noRequestsNanos > 0) {
+            throw refuse(requests, "requests", noRequestsNanos);
+        }
+        requests.take(1, nowNanos);
     }
 
     private Denial refuse(TokenBucket empty, String what, long forNanos) {

@@ -32,7 +32,7 @@ record Forwarding(int self, IntPredicate takesRequests) {
 
     private static final Duration DEADLINE = Duration.ofMillis(1_800);
     private static final Pattern ID = Pattern.compile("([0-9]{1,9})_[-0-9a-f]{36}");
-    private static final Pattern LINE = Pattern.compile("PATCH /v1/tails/[^/]+|POST /v1/feed/workers/[^/]+/ack");
+    private static final Pattern LINE = Pattern.compile("PATCH /v1/tails/" + ID + "|POST /v1/feed/workers/" + ID + "/ack");
 
     String newId() {
         return self + "_" + UUID.randomUUID();
@@ -48,7 +48,7 @@ record Forwarding(int self, IntPredicate takesRequests) {
     }
 
     static boolean isForwardable(Request.Forward request) {
-        return LINE.matcher(request.method() + " " + request.uri()).matches();
+        return LINE.matcher(request.method() + " " + request.uri()).matches() && request.token().chars().noneMatch(Character::isISOControl);
     }
 
     static Response answer(Request.Forward request, Reply.Whole reply) {
@@ -59,13 +59,14 @@ record Forwarding(int self, IntPredicate takesRequests) {
     }
 
     private static CompletableFuture<Reply> send(int owner, ApiRequest request, StreamliftClient client) {
+        String path = "/" + String.join("/", request.path());
         AtomicBoolean sent = new AtomicBoolean();
         // A second attempt could make a tail start again, so the client's retry asks something harmless, and the call
         // fails.
         LongFunction<Request> once = id -> sent.getAndSet(true)
                 ? new Request.AskVersion(id)
                 : new Request.Forward(
-                        id, request.head().method().name(), request.head().uri(), request.token(), request.body());
+                        id, request.head().method().name(), path, request.token(), request.body());
         StreamliftClient asker = client.withDeadline(request.requester().timeLeft(DEADLINE));
         return ClientHooks.askNode(asker, owner, once, Response.Forwarded.class).handle((answer, failure) -> {
             if (failure != null) {

@@ -125,13 +125,12 @@ public final class HttpApi implements AutoCloseable {
         }
         HttpRequest head =
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(forwarded.method()), forwarded.uri());
+        head.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + forwarded.token());
         long now = System.nanoTime();
         var requester = new Requester(now, now, () -> true, () -> false, UnaryOperator.identity());
         var request = new ApiRequest(head, forwarded.body(), workers.next(), traffic, memory, requester);
-        return CompletableFuture.runAsync(
-                        () -> head.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + forwarded.token()),
-                        request.thread())
-                .<Reply>thenCompose(_ -> routes.answer(request).thenApply(Reply.class::cast))
+        return CompletableFuture.completedFuture(request)
+.thenComposeAsync(routes::answer, request.thread())
                 .handle((reply, failure) -> {
                     memory.close();
                     return Forwarding.answer(

@@ -303,8 +303,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void send(Arrival arrival, Reply reply) {
-        arrival.dropBody();
+        // The parts of a request that is answered in lines are still being served.
+        if (!(reply instanceof Reply.Lines)) {
+            arrival.dropBody();
+        }
         switch (reply) {
+            case Reply.Lines lines -> sendLines(arrival, lines);
             case Reply.Whole whole -> sendWhole(arrival, whole);
             case Reply.Tail tail ->
                 new EventStream(
@@ -346,12 +350,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         unsent.identifyAs(slot).hold(reply.body().length);
         var _ = channel.writeAndFlush(response).addListener(written -> {
             unsent.close();
-            if (arrival.last || !written.isSuccess()) {
-                var _ = channel.close();
-            } else {
-                answerNext();
-            }
+            goOnAfter(arrival, written.isSuccess());
         });
+    }
+
+    private void sendLines(Arrival arrival, Reply.Lines lines) {
+        // With no chunks, only the connection's end can end the answer. A node that is cut off lets a balancer choose
+        // anew.
+        arrival.last |= arrival.head.protocolVersion().equals(HttpVersion.HTTP_1_0) || traffic.cutOff.holds();
+        new LinesResponse(connectionFor(arrival), lines, written -> {
+                    arrival.dropBody();
+                    goOnAfter(arrival, written.isSuccess());
+                })
+                .start(!arrival.last);
+    }
+
+    private void goOnAfter(Arrival answered, boolean wasWritten) {
+        if (answered.last || !wasWritten) {
+            var _ = channel.close();
+        } else {
+            answerNext();
+        }
     }
 
     private void answerNext() {

@@ -5,7 +5,9 @@ import io.streamlift.feed.FeedGroup;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.sharing.TailStart;
 import io.streamlift.protocol.registry.RegistryReply;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
@@ -13,6 +15,9 @@ import tools.jackson.core.JsonGenerator;
 sealed interface Reply {
     /** An answer that is complete. */
     record Whole(int status, String contentType, Map<String, String> headers, byte[] body) implements Reply {}
+
+    /** An answer with one line for each of a request's parts, which complete in any order. */
+    record Lines(List<CompletableFuture<Consumer<JsonGenerator>>> parts) implements Reply {}
 
     /**
      * An answer that is to be a stream's events, for as long as the caller stays.

@@ -64,6 +64,8 @@ final class Routes {
             put("/v1/retention-defaults", defaults(RetentionDefaultRoutes::set)).withBody(),
             delete("/v1/retention-defaults", defaults(RetentionDefaultRoutes::remove))
                     .withParameters(RetentionDefaultRoutes.PREFIX, RetentionDefaultRoutes.EXPECTED),
+            post("/v1/batch", api(BatchRoute::new, (route, _) -> route.answer()))
+                    .withBody(),
             post("/v1/heads", api(HeadsRoute::new, (route, _) -> route.answer()))
                     .withBody(),
             post("/v1/tails", api(TailSetRoutes::new, (routes, _) -> routes.open()))

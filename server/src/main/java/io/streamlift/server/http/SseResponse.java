@@ -53,7 +53,7 @@ final class SseResponse {
     final TailReader reader;
 
     private final Channel channel;
-    private final HttpVersion version;
+    private final Connection connection;
     private final Traffic traffic;
     private final Budget.Share slot;
     private final Budget.Share backlog;
@@ -66,11 +66,28 @@ final class SseResponse {
     private boolean begun;
 
     /** Where an answer goes. */
-    record Connection(Channel channel, HttpVersion version, Budget.Share slot, Traffic traffic) {}
+    record Connection(Channel channel, HttpVersion version, Budget.Share slot, Traffic traffic) {
+        /** That of an answer whose length is not known. */
+        HttpResponse streamingHead(String contentType) {
+            HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            head.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                    // Otherwise nginx holds events back until they fill a buffer.
+                    .set("x-accel-buffering", "no");
+            if (version.equals(HttpVersion.HTTP_1_0)) {
+                // It has no chunks: the body ends when the connection does.
+                head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            } else {
+                head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+            }
+            return head;
+        }
+    }
 
     SseResponse(Connection connection, StreamliftClient client, Caller caller, int maxBacklogBytes) {
         channel = connection.channel;
-        version = connection.version;
+        this.connection = connection;
         traffic = connection.traffic;
         slot = connection.slot;
         // Closed behind the opening, whose id a tail from the end needs in order to resume.
@@ -196,18 +213,7 @@ final class SseResponse {
 
     private void begin() {
         begun = true;
-        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        head.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, SseText.CONTENT_TYPE)
-                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                // Otherwise nginx holds events back until they fill a buffer.
-                .set("x-accel-buffering", "no");
-        if (version.equals(HttpVersion.HTTP_1_0)) {
-            // It has no chunks: the body ends when the connection does.
-            head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        } else {
-            head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-        }
+        HttpResponse head = connection.streamingHead(SseText.CONTENT_TYPE);
         var _ = channel.write(head);
         var keepAlive = channel.eventLoop()
                 .scheduleWithFixedDelay(

@@ -2,7 +2,6 @@ package io.streamlift.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.access.Turns;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Appending to, reading and describing one stream. */
 record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     /** Long enough to ride out a failover, and short enough that a caller hears from us within the 2 s of P4. */
-    private static final Duration DEADLINE = Duration.ofMillis(1_800);
+    static final Duration DEADLINE = Duration.ofMillis(1_800);
 
     /** What a read must have left of that when it gets its turn. */
     private static final long READ_NANOS = Duration.ofMillis(300).toNanos();
@@ -35,22 +34,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         return request.requester()
                 .forAppend(client, DEADLINE)
                 .append(stream, body.expected(), body.events())
-                .thenApply(result -> switch (result) {
-                    case AppendResult.Appended(long first, long next) ->
-                        Reply.json(out -> {
-                            out.writeNumberProperty("first_position", first);
-                            out.writeNumberProperty("next_position", next);
-                        });
-                    case AppendResult.WrongPosition(long next) ->
-                        throw ApiException.wrongPosition(body.expected(), next);
-                    case AppendResult.Refused(String reason) -> throw ApiException.refused(reason);
-                    case AppendResult.Unknown(String reason) -> throw ApiException.unknown(reason, body.events());
-                    case AppendResult.Denied(String reason) -> throw ApiException.forbidden(reason);
-                    case AppendResult.Deleted(String reason) -> throw ApiException.deleted(reason);
-                    case AppendResult.Lost(String reason) -> throw ApiException.lost(reason);
-                    case AppendResult.Invalid(String reason, boolean tooLarge) ->
-                        throw tooLarge ? ApiException.tooLarge(reason) : ApiException.malformed(reason);
-                });
+                .thenApply(result -> Reply.json(body.answerTo(result)));
     }
 
     CompletableFuture<Reply> erase(String stream) {

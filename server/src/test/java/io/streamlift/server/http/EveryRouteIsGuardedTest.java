@@ -60,7 +60,7 @@ class EveryRouteIsGuardedTest {
 
     /** These judge each stream of their body alone, which {@code ManyStreamsTest} checks on a real cluster. */
     private static final Set<String> FOR_MANY_STREAMS =
-            Set.of("POST /v1/heads", "POST /v1/tails", "PATCH /v1/tails/{id}");
+            Set.of("POST /v1/batch", "POST /v1/heads", "POST /v1/tails", "PATCH /v1/tails/{id}");
 
     private final Token stranger = new Token(1, Secret.random());
     private final StreamliftClient client = StreamliftClient.connect("127.0.0.1:1");

@@ -3,6 +3,9 @@ package io.streamlift.server.http;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.UUID;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.access.Authenticator;
@@ -73,6 +76,20 @@ class HttpApiTest {
     void stop() {
         http.shutdownNow();
         api.close();
+    }
+
+    @Test
+    void onlyWhatANodeWouldForwardIsServedAsForwarded() {
+        String set = "/v1/tails/0_" + UUID.randomUUID();
+        byte[] body = {'{', '}'};
+
+        assertThat(api.answer(new Request.Forward(1, "PATCH", set, "", body)).join())
+                .isInstanceOfSatisfying(Response.Forwarded.class, answer -> assertThat(answer.status()).isEqualTo(404));
+        assertThat(List.of(
+                        new Request.Forward(1, "POST", "/v1/tails", "", body),
+                        new Request.Forward(1, "PATCH", set + " HTTP/1.1\r\n", "", body),
+                        new Request.Forward(1, "PATCH", set, "a\r\nb", body)))
+                .allSatisfy(bad -> assertThat(api.answer(bad).join()).isInstanceOf(Response.Failure.class));
     }
 
     @Test

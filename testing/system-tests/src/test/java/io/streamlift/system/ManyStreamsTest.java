@@ -194,6 +194,38 @@ class ManyStreamsTest {
     }
 
     @Test
+    void eachAppendOfABatchIsJudgedAloneAndCountsAsARequest() throws InterruptedException {
+        Token token = secured.token(new Grant(Right.APPEND, "batch/"));
+        String event = "'events': [{'data': 1}]";
+        String mixed =
+                "{'stream': 'batch/a', %s}, {'stream': 'other', %s}, {'stream': 'batch/b', 'expected_position': 3, %s}".formatted(event, event, event);
+        cluster.appendToEach(List.of("batch/a", "batch/b"));
+
+        assertThat(outcomes(mixed, token))
+                .containsExactlyInAnyOrder("0 stored", "1 forbidden", "2 wrong_position");
+
+        String lastIsBad = "POST /v1/batch {'appends': [{'stream': 'batch/never', %s}, {%s}]}".formatted(event, event);
+        assertThat(secured.status(lastIsBad.replace('\'', '"'), token)).isEqualTo(400);
+        assertThat(cluster.blocking.heads(List.of("batch/never"))).containsExactly(new Head.Found("batch/never", 0, 0));
+        cluster.cli("token limit " + token.id() + " --requests 10").succeeded();
+        String many = String.join(",", Collections.nCopies(100, "{'stream': 'batch/a', " + event + "}"));
+        TestCluster.eventually(
+                "most are over the limit",
+                () -> outcomes(many, token).stream()
+                                .filter(outcome -> outcome.endsWith(" rate_limited"))
+                                .count()
+                        > 50);
+    }
+
+    private List<String> outcomes(String appends, Token token) {
+        return text("POST /v1/batch {\"appends\": [" + appends.replace('\'', '"') + "]}", token)
+                .lines()
+                .map(JsonMapper.shared()::readTree)
+                .map(line -> line.get("index") + " " + line.path("error").asString("stored"))
+                .toList();
+    }
+
+    @Test
     void headsComeWithTheLastEventsThatFitInTheAnswer() {
         Token token = reader("last/");
         cluster.appendToEach(List.of("last/a", "last/cleared"));
