@@ -29,14 +29,14 @@ class Speed {
         inParallel(500, streams.size(), small);
         time("tails opened, with one event each", streams.size(), () -> follow(streams, 1));
         time("small appends, one at a time", 1_000, () -> inParallel(1, 1_000, small));
-        time("small appends, 16 at a time", 10_000, () -> inParallel(16, 10_000, small));
-        time("small appends, 500 at a time", 40_000, () -> inParallel(500, 40_000, small));
+        time("small appends, 16 at a time", 5_000, () -> inParallel(16, 5_000, small));
+        time("small appends, 500 at a time", 20_000, () -> inParallel(500, 20_000, small));
         time("small events appended by the 1,000", 200_000, () -> inParallel(2, 200, _ -> append(prefix + "long", SMALL, 1_000)));
         time("small events read", 200_000, () -> readAll(prefix + "long", 200_000));
         time("small events followed", 200_000, () -> follow(List.of(prefix + "long"), 200_000));
-        time("events of 250 KB appended", 400, () -> inParallel(8, 400, _ -> append(prefix + "large", LARGE, 1)));
-        time("events of 250 KB read", 400, () -> readAll(prefix + "large", 400));
-        time("events of 250 KB followed", 400, () -> follow(List.of(prefix + "large"), 400));
+        time("events of 250 KB appended", 200, () -> inParallel(8, 200, _ -> append(prefix + "large", LARGE, 1)));
+        time("events of 250 KB read", 200, () -> readAll(prefix + "large", 200));
+        time("events of 250 KB followed", 200, () -> follow(List.of(prefix + "large"), 200));
         client.close();
     }
 

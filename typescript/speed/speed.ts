@@ -101,8 +101,8 @@ const appendSmall = (index: number) => api.append(streams[index % streams.length
 await inParallel(500, streams.length, appendSmall);
 await time("tails opened, with one event each", streams.length, () => api.follow(streams, 1));
 await time("small appends, one at a time", 1_000, () => inParallel(1, 1_000, appendSmall));
-await time("small appends, 16 at a time", 10_000, () => inParallel(16, 10_000, appendSmall));
-await time("small appends, 500 at a time", 40_000, () => inParallel(500, 40_000, appendSmall));
+await time("small appends, 16 at a time", 5_000, () => inParallel(16, 5_000, appendSmall));
+await time("small appends, 500 at a time", 20_000, () => inParallel(500, 20_000, appendSmall));
 await time("small events appended by the 1,000", 200_000, () =>
   inParallel(2, 200, () =>
     api.append(
@@ -113,6 +113,6 @@ await time("small events appended by the 1,000", 200_000, () =>
 );
 await time("small events read", 200_000, () => readAll(`${prefix}long`, 200_000));
 await time("small events followed", 200_000, () => api.follow([`${prefix}long`], 200_000));
-await time("events of 250 KB appended", 400, () => inParallel(8, 400, () => api.append(`${prefix}large`, [large])));
-await time("events of 250 KB read", 400, () => readAll(`${prefix}large`, 400));
-await time("events of 250 KB followed", 400, () => api.follow([`${prefix}large`], 400));
+await time("events of 250 KB appended", 200, () => inParallel(8, 200, () => api.append(`${prefix}large`, [large])));
+await time("events of 250 KB read", 200, () => readAll(`${prefix}large`, 200));
+await time("events of 250 KB followed", 200, () => api.follow([`${prefix}large`], 200));

@@ -89,7 +89,9 @@ export class Calls {
     if (isRetry) await this.#retrySlots.acquire();
     await this.#slots.acquire();
     try {
-      return isWanted() ? await this.transport.send(node, request, due - performance.now()) : "unsent";
+      if (!isWanted()) return "unsent";
+      const outcome = await this.transport.send(node, request, due - performance.now());
+      return outcome instanceof Failure ? outcome : (request.review?.(outcome) ?? outcome);
     } finally {
       this.#slots.release();
       if (isRetry) this.#retrySlots.release();

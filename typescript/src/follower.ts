@@ -1,5 +1,6 @@
 import { closed, type StreamliftError } from "./errors.js";
 import { Queue } from "./queue.js";
+import { onAbort } from "./signals.js";
 import type { Tail, TailItem } from "./types.js";
 
 /** Beyond this much JSON that its caller has yet to take, a tail pauses. It goes on at half of it. */
@@ -34,7 +35,7 @@ export class Follower implements Tail {
 
   readonly #items = new Queue<{ item: TailItem; bytes: number }>();
   readonly #takers = new Queue<(result: Result | Promise<Result>) => void>();
-  readonly #onAbort = () => this.close();
+  readonly #leaveSignal: (() => void) | undefined;
   #opening: { resolve(): void; reject(error: StreamliftError): void } | undefined;
   #heldBytes = 0;
   #firstKept = 0;
@@ -47,10 +48,10 @@ export class Follower implements Tail {
   constructor(
     readonly stream: string,
     private readonly source: Source,
-    private readonly signal: AbortSignal | undefined,
+    signal: AbortSignal | undefined,
   ) {
     this.opened = new Promise((resolve, reject) => (this.#opening = { resolve, reject }));
-    signal?.addEventListener("abort", this.#onAbort);
+    this.#leaveSignal = signal && onAbort(signal, () => this.close());
   }
 
   onOpen(checkpoint: string): void {
@@ -80,7 +81,7 @@ export class Follower implements Tail {
     this.#pausedAfter = undefined;
     // A caller may abandon a tail that has ended, and its queue must not count against the others for ever.
     this.source.heldBytes -= this.#heldBytes;
-    this.signal?.removeEventListener("abort", this.#onAbort);
+    this.#leaveSignal?.();
     this.source.forget(this);
     this.#opening?.reject(error ?? closed("the tail was closed before it had opened"));
     while (this.#takers.length > 0) this.#takers.shift()?.(this.next());

@@ -3,6 +3,7 @@ import type { Calls } from "./calls.js";
 import { errorOf, malformed, type WireError } from "./errors.js";
 import { decode, type WireEvent } from "./events.js";
 import { allow, requireWhole, shown } from "./input.js";
+import { Failure, type Request } from "./transport.js";
 import type { Head, ReadOptions, StoredEvent } from "./types.js";
 
 /** A node answers a request about streams within 2 s. */
@@ -56,21 +57,32 @@ function queryOf({ from, fromTime, backward, limit }: ReadOptions): string {
   return from === undefined ? query : `${query}&from=${from}`;
 }
 
-/** A stream is asked for again while others are being served, since it may have been refused only because the answer was full. */
+/** Streams that are refused are asked for again until the deadline, and then keep their refusals. */
 export async function heads<Data>(calls: Calls, streams: readonly string[], last: boolean, due: number) {
   const found = new Map<string, Head<Data>>();
-  const askFor = async (names: string[]): Promise<void> => {
-    const body = JSON.stringify(last ? { streams: names, last } : { streams: names });
-    const request = { method: "POST", path: "/v1/heads", body, answerHas: "heads", patienceMillis: PATIENCE_MILLIS };
-    const answer = await calls.ask<{ heads: WireHead[] }>(request, due);
-    for (const wire of answer.heads) found.set(wire.stream, headOf(wire));
-    const refused = names.filter((name) => found.get(name)?.error?.code === "refused");
-    // If this fails, they keep their refusals, and the other streams their heads.
-    if (refused.length > 0 && refused.length < names.length) await askFor(refused).catch(() => undefined);
+  const bodyOf = (names: string[]) => JSON.stringify(last ? { streams: names, last } : { streams: names });
+  const askFor = async (names: string[]) => {
+    const request: Request = {
+      method: "POST",
+      path: "/v1/heads",
+      body: bodyOf(names),
+      answerHas: "heads",
+      patienceMillis: PATIENCE_MILLIS,
+    };
+    request.review = (answer) => {
+      const given = (answer as { heads: WireHead[] }).heads.map(headOf<Data>);
+      for (const head of given) found.set(head.stream, head);
+      const refused = given.filter((head) => head.error?.code === "refused");
+      request.body = bodyOf(refused.map((head) => head.stream));
+      return refused[0]?.error && new Failure(refused[0].error);
+    };
+    await calls.ask(request, due).catch((error: unknown) => {
+      if (!names.every((name) => found.has(name))) throw error;
+    });
   };
-  const distinct = [...new Set(streams)];
-  for (let start = 0; start < distinct.length; start += MAX_HEADS)
-    await askFor(distinct.slice(start, start + MAX_HEADS));
+  const [distinct, parts] = [[...new Set(streams)], [] as string[][]];
+  while (distinct.length > 0) parts.push(distinct.splice(-MAX_HEADS));
+  await Promise.all(parts.map(askFor));
   return streams.flatMap((stream) => found.get(stream) ?? []);
 }
 

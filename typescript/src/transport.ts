@@ -24,6 +24,8 @@ export interface Request {
   patienceMillis: number;
   /** An append's JSON as an item of a batch, if it is small enough to travel in one. */
   inBatch?: string | undefined;
+  /** May take part of an answer, change the body to ask for the rest, and give the refusal that makes another attempt necessary. */
+  review?: (answer: object) => Failure | undefined;
 }
 
 export class Failure {

@@ -1,5 +1,6 @@
 // Each call against a real cluster with TLS and tokens, which TypeScriptClientTest has started.
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { type ClientOptions, type FeedItem, Streamlift } from "@streamlift/client";
@@ -108,9 +109,11 @@ test("a tail hears of an erasure, a truncation and a deletion", async () => {
 test("a signal closes a tail, before or after it has opened", async () => {
   await assert.rejects(client.follow("signal", { signal: AbortSignal.abort() }), { code: "closed" });
   const aborter = new AbortController();
-  const next = (await client.follow("signal", { signal: aborter.signal })).next();
+  const tails = await Promise.all(range(20).map(() => client.follow("signal", { signal: aborter.signal })));
+  const results = Promise.all(tails.map((tail) => tail.next()));
+  assert.equal(getEventListeners(aborter.signal, "abort").length, 1, "Node.js would warn of more than ten");
   aborter.abort();
-  assert.equal((await next).done, true);
+  assert.ok((await results).every((result) => result.done));
 });
 
 test("a handler that throws ends its worker, and the next is given that item again", async () => {

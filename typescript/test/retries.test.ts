@@ -78,6 +78,23 @@ test("erasures and deletions stay in doubt too, and reads never are", async () =
   await assert.rejects((await scripted(doubt)).client.read("s", { deadlineMillis: 1_000 }), { code: "refused" });
 });
 
+test("heads ask again for the refused streams until the deadline, which then fail alone", async () => {
+  const heads = (...all: object[]) => json(200, { heads: all });
+  const [down, found] = [{ error: "refused" }, { first_position: 0, next_position: 1 }];
+  const outage = heads({ stream: "a", ...down }, { stream: "b", ...down });
+  const { client, attempts } = await scripted(
+    outage,
+    outage,
+    heads({ stream: "a", ...found }, { stream: "b", ...down }),
+    heads({ stream: "b", ...down }),
+  );
+
+  const [a, b] = await client.heads(["a", "b"], { deadlineMillis: 4_000 });
+
+  assert.deepEqual([a, b?.error?.code], [{ stream: "a", firstPosition: 0, nextPosition: 1 }, "refused"]);
+  assert.equal(attempts.at(-1)?.body, '{"streams":["b"]}');
+});
+
 test("no call is sent before Retry-After has passed", async () => {
   const { attempts, append } = await scripted(limited(1), stored);
   await append();

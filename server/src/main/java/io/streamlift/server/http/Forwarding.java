@@ -32,7 +32,8 @@ record Forwarding(int self, IntPredicate takesRequests) {
 
     private static final Duration DEADLINE = Duration.ofMillis(1_800);
     private static final Pattern ID = Pattern.compile("([0-9]{1,9})_[-0-9a-f]{36}");
-    private static final Pattern LINE = Pattern.compile("PATCH /v1/tails/" + ID + "|POST /v1/feed/workers/" + ID + "/ack");
+    private static final Pattern LINE =
+            Pattern.compile("PATCH /v1/tails/" + ID + "|POST /v1/feed/workers/" + ID + "/ack");
 
     String newId() {
         return self + "_" + UUID.randomUUID();
@@ -48,7 +49,8 @@ record Forwarding(int self, IntPredicate takesRequests) {
     }
 
     static boolean isForwardable(Request.Forward request) {
-        return LINE.matcher(request.method() + " " + request.uri()).matches() && request.token().chars().noneMatch(Character::isISOControl);
+        return LINE.matcher(request.method() + " " + request.uri()).matches()
+                && request.token().chars().noneMatch(Character::isISOControl);
     }
 
     static Response answer(Request.Forward request, Reply.Whole reply) {
@@ -65,8 +67,7 @@ record Forwarding(int self, IntPredicate takesRequests) {
         // fails.
         LongFunction<Request> once = id -> sent.getAndSet(true)
                 ? new Request.AskVersion(id)
-                : new Request.Forward(
-                        id, request.head().method().name(), path, request.token(), request.body());
+                : new Request.Forward(id, request.head().method().name(), path, request.token(), request.body());
         StreamliftClient asker = client.withDeadline(request.requester().timeLeft(DEADLINE));
         return ClientHooks.askNode(asker, owner, once, Response.Forwarded.class).handle((answer, failure) -> {
             if (failure != null) {

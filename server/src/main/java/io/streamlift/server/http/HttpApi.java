@@ -130,7 +130,7 @@ public final class HttpApi implements AutoCloseable {
         var requester = new Requester(now, now, () -> true, () -> false, UnaryOperator.identity());
         var request = new ApiRequest(head, forwarded.body(), workers.next(), traffic, memory, requester);
         return CompletableFuture.completedFuture(request)
-.thenComposeAsync(routes::answer, request.thread())
+                .thenComposeAsync(routes::answer, request.thread())
                 .handle((reply, failure) -> {
                     memory.close();
                     return Forwarding.answer(

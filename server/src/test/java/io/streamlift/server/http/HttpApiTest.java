@@ -3,15 +3,14 @@ package io.streamlift.server.http;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.UUID;
-import io.streamlift.protocol.client.Request;
-import io.streamlift.protocol.client.Response;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.Gateway;
 import io.streamlift.gateway.access.Authenticator;
 import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.budget.HeapPlan;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.server.metrics.NodeMetrics;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -84,7 +84,9 @@ class HttpApiTest {
         byte[] body = {'{', '}'};
 
         assertThat(api.answer(new Request.Forward(1, "PATCH", set, "", body)).join())
-                .isInstanceOfSatisfying(Response.Forwarded.class, answer -> assertThat(answer.status()).isEqualTo(404));
+                .isInstanceOfSatisfying(
+                        Response.Forwarded.class,
+                        answer -> assertThat(answer.status()).isEqualTo(404));
         assertThat(List.of(
                         new Request.Forward(1, "POST", "/v1/tails", "", body),
                         new Request.Forward(1, "PATCH", set + " HTTP/1.1\r\n", "", body),
@@ -310,6 +312,7 @@ class HttpApiTest {
                 "\"prefix\": \"\", \"factor\": 1"));
         bodies.put("/v1/feed/groups/1/workers", "\"prefix\": \"a\"");
         bodies.put("/v1/feed/workers/1/ack", "\"through\": 1");
+        bodies.put("/v1/batch", "\"appends\": [{\"stream\": \"a\", \"events\": [{\"data\": 1}]}]");
         for (Route route :
                 new Routes(new Gateway(Authenticator.open(), () -> client, () -> true), NodeMetrics::none).table) {
             String method = route.method();

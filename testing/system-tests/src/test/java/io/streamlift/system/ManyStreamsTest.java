@@ -198,11 +198,11 @@ class ManyStreamsTest {
         Token token = secured.token(new Grant(Right.APPEND, "batch/"));
         String event = "'events': [{'data': 1}]";
         String mixed =
-                "{'stream': 'batch/a', %s}, {'stream': 'other', %s}, {'stream': 'batch/b', 'expected_position': 3, %s}".formatted(event, event, event);
+                "{'stream': 'batch/a', %s}, {'stream': 'other', %s}, {'stream': 'batch/b', 'expected_position': 3, %s}"
+                        .formatted(event, event, event);
         cluster.appendToEach(List.of("batch/a", "batch/b"));
 
-        assertThat(outcomes(mixed, token))
-                .containsExactlyInAnyOrder("0 stored", "1 forbidden", "2 wrong_position");
+        assertThat(outcomes(mixed, token)).containsExactlyInAnyOrder("0 stored", "1 forbidden", "2 wrong_position");
 
         String lastIsBad = "POST /v1/batch {'appends': [{'stream': 'batch/never', %s}, {%s}]}".formatted(event, event);
         assertThat(secured.status(lastIsBad.replace('\'', '"'), token)).isEqualTo(400);
