@@ -35,7 +35,9 @@ With a clock that the test keeps, the pipeline reaches 24 before commits of 30 m
 In its test the window stays at 256, or at 1,024 with a deadline, for such a registry. Its gain by itself in a real wave has not been measured.
 
 The least window is the loop's share of 32,768 steps, which is 6 among 5,000 loops and was 64. Together the loops then have about that many steps waiting, and 100 ms of the registry's work, where it refuses above 131,072.
-A route begins with a quarter of that many open moves. So the cluster has a few open moves for each route, and those that it finishes in 2 s. A fixed share of 200,000 was not built, since it would slow the lone sender of a drain. `bench registry` has not been run with 5,000 nodes since.
+A route begins with a quarter of that many open moves. So the cluster has a few open moves for each route, and those that it finishes in 2 s. That still grows with the nodes, so the registry now gives each job's nodes equal shares of 150,000 open moves, and of 50,000 for repair. Only nodes with work count, so the lone sender of a drain is not slowed. One route takes half of a share at most.
+
+`RegistryWindow` halves when a batch fails. Its test pins each size exactly, where it had come to accept wide ranges.
 
 ## The repair's floor
 
@@ -52,3 +54,6 @@ This is `bench repair --seconds 48`, with about 400,000 replicas on six survivor
 | the generator's lag p99, ms | 2.8; 2.1; 3.4 | 2.8; 2.3; 3.8 |
 
 We had expected 80 s before. On this machine feedback already allowed twice the floor, so the floor only cuts off the slow runs. **The p99 of 50 ms was met in one run of three**, as it was before.
+
+**So a repair's time is its deadline, and not a limit of throughput.** That is why 400,000 replicas took 33 to 36 s. [At full size](where-the-time-goes.md), 163,000 took 46 s for the same reason, since senders on slow machines ended 3 to 8 s after the deadline. It is now 34 s.
+The real limit is the 3,300 starts a second that take a loop's whole core. A sender of one loop with over 130,000 streams misses 45 s at any deadline.
