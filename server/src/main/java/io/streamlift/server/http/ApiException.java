@@ -102,10 +102,6 @@ final class ApiException extends RuntimeException {
         return refused("this node holds as many HTTP bodies as it has room for");
     }
 
-    static ApiException unknown(String message) {
-        return new ApiException(504, "unknown", message);
-    }
-
     /** Gives the events' ids, because a caller that left them to us could not otherwise retry safely. */
     static ApiException unknown(String message, List<Event> events) {
         List<String> ids = events.stream().map(event -> event.id().toString()).toList();
@@ -123,7 +119,7 @@ final class ApiException extends RuntimeException {
             case LOST -> lost(message);
             case DENIED -> forbidden(message);
             case REFUSED -> refused(message);
-            case UNKNOWN -> changes ? unknown(message) : refused(message);
+            case UNKNOWN -> changes ? new ApiException(504, "unknown", message) : refused(message);
         };
     }
 

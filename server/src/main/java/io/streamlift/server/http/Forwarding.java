@@ -1,7 +1,7 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.NodeCalls;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
@@ -62,18 +61,10 @@ record Forwarding(int self, IntPredicate takesRequests) {
 
     private static CompletableFuture<Reply> send(int owner, ApiRequest request, StreamliftClient client) {
         String path = "/" + String.join("/", request.path());
-        AtomicBoolean sent = new AtomicBoolean();
-        // A second attempt could make a tail start again, so the client's retry asks something harmless, and the call
-        // fails.
-        LongFunction<Request> once = id -> sent.getAndSet(true)
-                ? new Request.AskVersion(id)
-                : new Request.Forward(id, request.head().method().name(), path, request.token(), request.body());
+        LongFunction<Request.Forward> forward =
+                id -> new Request.Forward(id, request.head().method().name(), path, request.token(), request.body());
         StreamliftClient asker = client.withDeadline(request.requester().timeLeft(DEADLINE));
-        return ClientHooks.askNode(asker, owner, once, Response.Forwarded.class).handle((answer, failure) -> {
-            if (failure != null) {
-                String problem = "the node that has your connection did not answer this one";
-                throw sent.get() ? ApiException.unknown(problem) : ApiException.refused(problem);
-            }
+        return NodeCalls.forward(asker, owner, forward).thenApply(answer -> {
             Map<String, String> headers = new HashMap<>();
             for (int i = 0; i + 1 < answer.headers().size(); i += 2) {
                 headers.put(answer.headers().get(i), answer.headers().get(i + 1));

@@ -1,9 +1,9 @@
 package io.streamlift.server.http;
 
-import io.streamlift.client.ClientHooks;
 import io.streamlift.client.Head;
 import io.streamlift.client.HeadWithEvent;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.NodeCalls;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.access.Turns;
 import io.streamlift.protocol.access.Right;
@@ -61,10 +61,8 @@ record HeadsRoute(StreamliftClient client, ApiRequest request, Caller caller) {
         Turns turns = caller.quota().turns();
         long dueNanos = request.requester().arrivedNanos() + PATIENCE_FOR_A_TURN.toNanos();
         return turns.takeForRead(readable.size(), dueNanos, request.thread())
-                .thenCompose(turn -> ClientHooks.headsWithLastEvents(
-                                timely().withMaxReadBytes(Gathering.MAX_BYTES),
-                                readable,
-                                event -> memory.pin(event.event().heapBytes()))
+                .thenCompose(turn -> NodeCalls.headsWithLastEvents(
+                                timely().withMaxReadBytes(Gathering.MAX_BYTES), readable, memory)
                         .<Reply>thenCompose(heads -> CompletableFuture.supplyAsync(
                                 () -> reply(streams, heads), request.threadFor(turns.pageSent(eventsOf(heads)))))
                         .whenComplete((_, _) -> turn.end()));
