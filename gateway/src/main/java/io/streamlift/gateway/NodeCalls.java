@@ -1,0 +1,38 @@
+package io.streamlift.gateway;
+
+import io.streamlift.client.ClientHooks;
+import io.streamlift.client.HeadWithEvent;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
+
+/** Calls that an API makes with an admitted request's client, and that applications cannot make. */
+public final class NodeCalls {
+    private NodeCalls() {}
+
+    /** Pins each event in that share as it arrives. A stream whose event finds no room fails as refused. */
+    public static CompletableFuture<List<HeadWithEvent>> headsWithLastEvents(
+            StreamliftClient client, List<String> streams, Budget.Share memory) {
+        return ClientHooks.headsWithLastEvents(
+                client, streams, event -> memory.pin(event.event().heapBytes()));
+    }
+
+    /** Sends the request at most once, since a repeat could make a tail start again. It fails as refused if it was not sent, or else as unknown. */
+    public static CompletableFuture<Response.Forwarded> forward(
+            StreamliftClient client, int node, LongFunction<Request.Forward> request) {
+        AtomicBoolean sent = new AtomicBoolean();
+        // The client's retry asks something harmless, whose answer fails the call.
+        LongFunction<Request> once = id -> sent.getAndSet(true) ? new Request.AskVersion(id) : request.apply(id);
+        return ClientHooks.askNode(client, node, once, Response.Forwarded.class).exceptionally(_ -> {
+            throw ClientHooks.exception(
+                    sent.get() ? ErrorCode.UNKNOWN : ErrorCode.REFUSED,
+                    "the node that has your connection did not answer this one");
+        });
+    }
+}
