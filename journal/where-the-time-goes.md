@@ -52,3 +52,7 @@ An append needs two round trips and a flush, or about 10 ms at the median here.
 
 **The failures.** Of the failed appends that the runners listed, nearly all were refused as overloaded. All but 168,000 of the 15 million failed deliveries were of hot streams, and came over 30 s late.
 The streams that stopped nearly all had one node in common. It had been given other nodes' leads, fell behind when the runners all appended at once, and then spent 30 s resuming 5,800 ballots a second. That fits answering its members' pre-votes, which it denied.
+
+## The second run
+
+**The question.** Do the mended demotion, the yielding of slow leaders, the even pace and the registry's cache end the failure and shorten the waves, at the size that showed those faults?
