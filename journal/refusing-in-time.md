@@ -67,8 +67,20 @@ The slowest delivery took 9.4 s before and 11.8 s after, of which the tails were
 Seed 622826 of the whole simulator then failed the drill in a third way. The window for a slow disk may fall below 32 on a node with many connections, and idle ones counted too. A few hundred of those left a light writer a window of a few appends, so its queue really grew.
 The floor now goes by the connections that have lately had an append open.
 
-## Not measured
+## Measured afterwards
 
-`bench overload` and `bench storm --strict` were not run on a quiet machine, so a refusal's p99 of 250 ms is shown only with a scripted node. Nor was the calm path timed.
-In the workload with racers, the slowest append of a stream with no faulted node, just after the three nodes had returned, took 8.0 s before these changes. It took 3.9 s with the new rule of refusal, and 10.1 s with crowds set apart as well, in one run each. In that last run 56 calls also missed their deadline of 30 s, which the first two runs had only just met.
-The returned nodes were cold and short of processor time, and their own streams count as unfaulted from then on. The workload was not run again with `RaceWinners`.
+**`bench storm --strict --seconds 16` passed** in one run on a quiet 32-core machine. The slowest append of a stream with no faulted node took 1.3 s, after the kill.
+
+**`bench overload --ceiling 150000 --seconds 21` misses, and by more than before this rule**, when a refusal's p99 was 549 ms. In a traced run, refusals in the steady overload took at most 200 ms. The late ones all came in its first two seconds, with waits that fit the 1.5 s for which a recent stall excuses a queue. Nodes of one core stall while they compile.
+Calls that are too old for a prompt refusal are now kept for a second, and not 0.6. With 2 s, four tests had calls that took over 2 s or had not ended.
+
+| three alternate runs, in ms | 9e514660 | 1a843cfc, which also has quicker takeovers |
+|---|---|---|
+| A refusal's p99 | 1,368; 2,753; 1,573 | 1,057; 1,028; 1,417 |
+| The p99 of those served | 1,155; 877; 1,319 | 1,073; 1,065; 1,229 |
+| The load's lag p99 | 5.1; 17.7; 6.4 | 3.4; 3.3; 4.1 |
+
+**The racers' workload** is now `workloads/racers-after-an-outage.json`, written again from its description. Before the changes above, the slowest append of a stream with no faulted node had taken 8.0 s, and then 3.9 and 10.1. It now took 2.7 s on 16 cores, 3.9 s on eight, and 25.6 s on four, where 8,268 operations failed.
+On eight cores the sampled calls that began after the return took at most 2 s. The returned nodes were cold, their loops were 30 to 90 ms late, and they cut the window to 32 while some 50,000 calls of the hot streams drained. The surviving nodes were a third busy. So the processors of the returned nodes stand in the way, and we found no queue to remove.
+
+**The nodes' bounds were not merged into one rule.** Each guards another resource: memory, open calls, elections, loads and the registry.

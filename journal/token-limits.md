@@ -38,3 +38,7 @@ A larger room was not tried. The gains of the turns and of the separate threads 
 ## Not built
 
 Small HTTP and gRPC requests still share the port's threads in the order of their arrival. They are set apart by token only [in the node's own client](refusing-in-time.md#crowds). A flood of them is stopped by a limit, and not by a weight.
+
+## On quiet cores
+
+`bench tokens` now repeats the measurement. In [three runs](../docs/performance.md#one-token-reads-history), readers raised the other token's p99 by 1.4 to 2.4 times, which is 1 to 4 ms. One ratio of the twelve was over 2: native appends beside readers over HTTP.

@@ -514,3 +514,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Four wrong assumptions about the JDK and Linux](salvage-export-and-the-file-system.md)
 - [Replaced nodes piled their streams on one new node](replaced-nodes-pile-on-one.md)
 - [A promotion raced the abort of a move to a slow disk](promotion-races-the-abort.md)
+- [A slow leader that no member relieved](slow-leader-that-nobody-relieves.md)

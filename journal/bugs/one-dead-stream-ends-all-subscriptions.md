@@ -15,3 +15,5 @@ The first form spared it also while the registry said that the other nodes were 
 **Test.** `CutOffTest`.
 
 **Cost.** A client that settles on the small side of a partition, and is served there in part, looks for another node after five minutes instead of four seconds.
+
+**Later.** The node no longer closes such a connection. It ends only the unserved calls, with UNAVAILABLE, on which a stock client chooses a node again and lets its other calls run on. A GOAWAY keeps new calls off the connection. Promise 57 still counts a call that ends so as broken off. It was tested with raw frames, and not with a stock client.
