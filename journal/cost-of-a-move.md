@@ -27,9 +27,16 @@ This is `bench registry --nodes 140 --records 10000000 --wave 2500000 --lookups 
 
 The cores were saturated. A pretend node has one lookup out at a time, and 56 ms for each, so it falls behind its schedule once they take longer.
 
+## The leader, and the window
+
+The leader's network thread waited for a core for 60 to 78% of the time. `ThreadPriorities` knew none of a member's threads. Those that carry requests, lookups and Raft's messages now ask for short slices, and prefetching, scans and compactions give up going first.
+
+A loop has one batch of steps with the registry while the next waits, so a step spends up to two round trips in its window. At full size that was 270 ms, at which 256 steps allow 140 loops 66,000 moves a second. So the window was not that run's limit, and would have been the next.
+The most now follows the heartbeat's round trip: 480 at 100 ms, and 720 at 200. That allows 84,000. A queue at the registry still narrows the window. Neither change has been measured.
+
 ## Not built
 
 - **A plan that carries its row** would need no read. But the member must still know that the row is current, and the log would grow.
-- **Lookups on followers** would relieve the leader, at the risk of stale answers.
+- **Lookups on followers** would take a third of a core from the leader. But a saturated follower is up to 48 commands behind, and must catch up before it may say that a stream does not exist. Appends wait for lookups, and would then wait for any paused member too.
 - **Writing the counts less often** would save a fifth of the entries, and would tie them to the snapshots.
 - A wave with `onto` still reads its notes of dropped replicas on the applying thread.

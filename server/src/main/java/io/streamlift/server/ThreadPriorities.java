@@ -37,11 +37,31 @@ public final class ThreadPriorities {
     private static final String OPTIMIZER = "C2 Compiler";
 
     /** The kernel keeps the first 15 characters of a name. */
-    private static final List<String> SERVING =
-            List.of("shard-", "storage-journal", "storage-witness", "storage-loader", "storage-reader");
+    private static final List<String> SERVING = List.of(
+            "shard-",
+            "storage-journal",
+            "storage-witness",
+            "storage-loader",
+            "storage-reader",
+            "registry-net",
+            "registry-wires",
+            "registry-raft",
+            "registry-propos",
+            "registry-barrie",
+            "registry-lookup");
 
-    private static final List<String> BACKGROUND =
-            List.of("C1 Compiler", OPTIMIZER, "ZWorker", "storage-", "history", "warm-up", "heap-pager");
+    private static final List<String> BACKGROUND = List.of(
+            "C1 Compiler",
+            OPTIMIZER,
+            "ZWorker",
+            "storage-",
+            "history",
+            "warm-up",
+            "heap-pager",
+            "rocksdb:",
+            "registry-fetch",
+            "registry-scan",
+            "registry-verify");
 
     private final List<String> serving;
     private final InterruptLoad interrupts = new InterruptLoad();

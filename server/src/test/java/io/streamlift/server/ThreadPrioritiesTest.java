@@ -29,10 +29,12 @@ class ThreadPrioritiesTest {
             priorities.applyToNewThreads();
             startIdle("storage-merger-0");
             startIdle("storage-journal-0");
+            startIdle("registry-fetch-0");
+            startIdle("registry-lookup-0");
             priorities.applyToNewThreads();
             try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
                 for (Path thread : threads.toList()) {
-                    if (Files.readString(thread.resolve("comm")).matches("(?s)(C[12] |java|storage).*")) {
+                    if (Files.readString(thread.resolve("comm")).matches("(?s)(C[12] |java|storage|registry).*")) {
                         System.out.print(Files.readString(thread.resolve("stat")));
                     }
                 }
@@ -55,6 +57,8 @@ class ThreadPrioritiesTest {
 
         assertThat(fieldOf("storage-merger", POLICY, threads)).containsExactly(LinuxScheduler.BATCH);
         assertThat(fieldOf("storage-journal", POLICY, threads)).containsExactly(LinuxScheduler.NORMAL);
+        assertThat(fieldOf("registry-fetch", POLICY, threads)).containsExactly(LinuxScheduler.BATCH);
+        assertThat(fieldOf("registry-lookup", POLICY, threads)).containsExactly(LinuxScheduler.NORMAL);
         assertThat(nicenessOf("storage", threads)).containsOnly(0);
     }
 

@@ -15,7 +15,12 @@ public final class RegistryWindow {
 
     private static final int LEAST_IN_A_SMALL_CLUSTER = 64;
     private static final int LEAST_IN_ANY_CLUSTER = 2;
-    private static final int MOST_STEPS = 256;
+    /** Without a deadline a loop has this many at most, unless the registry is so slow to reach that it needs more for its rate. */
+    private static final int MOST_STEPS_NEARBY = 256;
+
+    /** With that, 140 loops can make 84,000 moves a second. */
+    private static final double STEPS_A_MILLISECOND = 1.2;
+
     private static final int MOST_HURRIED_STEPS = 1_024;
 
     private static final double WANTED_QUEUE_MILLIS = 100;
@@ -83,6 +88,11 @@ public final class RegistryWindow {
 
     /** {@code hurried} says that an operator has put speed before latency. */
     public boolean isFull(boolean hurried, long nowMillis) {
-        return nowMillis < restsUntilMillis || window.isFull() || (!hurried && window.open() >= MOST_STEPS);
+        return nowMillis < restsUntilMillis || window.isFull() || (!hurried && window.open() >= mostSteps());
+    }
+
+    /** A loop has one batch out while the next waits, so each step spends up to two round trips in the window. */
+    private double mostSteps() {
+        return Math.max(MOST_STEPS_NEARBY, 2 * STEPS_A_MILLISECOND * (heartbeatMillis + WANTED_QUEUE_MILLIS));
     }
 }

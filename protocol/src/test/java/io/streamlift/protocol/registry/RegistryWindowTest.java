@@ -12,9 +12,10 @@ class RegistryWindowTest {
     /** Behind a queue it settles at its least size, divided by the share of a round trip that is more than is wanted. */
     @ParameterizedTest
     @CsvSource({
-        "15,15,140,false,256",
+        "5,5,140,false,256",
+        "100,190,140,false,480",
         "15,15,140,true,1024",
-        "420,420,140,false,256",
+        "420,420,140,false,1024",
         "420,420,140,true,1024",
         "15,300,140,true,103",
         "15,1000,140,false,72",
