@@ -141,6 +141,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Checking the promises from outside](fault-runs.md)
 - [Trying to break takeovers and the rebuild](breaking-takeovers-and-the-rebuild.md)
 - [The check after the takeovers, the windows and the rebuild](check-after-the-takeovers.md)
+- [Trying to break the faster journal, ids, loop and failover](breaking-the-speed-round.md)
 - [The last check, on real processes](last-check.md)
 - [Trying to break erasing and backups in buckets](breaking-erasure-and-buckets.md)
 - [An operator in the fault runs](fault-run-operator.md)
