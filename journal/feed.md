@@ -37,7 +37,6 @@ What exists is the rule on nodes, the registry's setting, the collector, groups 
 - **A cluster with no feed is unchanged.** The eleven of seeds 1 to 20 that have no feed gave the same fingerprints as before.
 - **Planted bugs.** Twelve of 13 break the check of P10. The copy that inherits nothing only causes repeats, which a scenario counts. Two survived at first. A crash had made the owner announce a parked stream again, so that scenario now pauses the node. And a follower's own notice had made the leader's answer to a nudge unnecessary, at the price of a repeat, so a follower now only nudges.
 - **Real processes.** `FeedGroupTest` kills a node and a worker in a wave, and tries the commands, a backup and tokens.
-- **Speed has not been measured**, nor has the cost of the reads in a wave. The guide's times follow from the timers. In the simulator an event arrives within half a second.
 
 ## A first trial by someone else
 
@@ -109,7 +108,7 @@ A group's lag is taken at its last save while that is recent. Against the presen
 
 ## What it costs
 
-[The guide](../docs/guide/feed.md#speed-and-cost) has the method. Runs with and without `--feed` alternated on a quiet machine, and every check held. The workload was shortened so that six runs took ten minutes, so it is not the whole of `hearthline.json`.
+This is from before workers spread their reads. The load was `hearthline.json` at scale 0.05 on 32 cores, with a fifth of its streams. Runs with and without `--feed` alternated on a quiet machine, and every check held. The workload was shortened so that six runs took ten minutes, so it is not the whole of `hearthline.json`.
 
 | | target | no feed | one group of everything |
 |---|---|---|---|
@@ -130,3 +129,24 @@ Unfolding and folding rows was a fifth of that rise. That does not pay for a sec
 The likely cause of the worse p99 is that all reads of a quarter second leave at once. Storing the partitions in three turns, 50 ms apart, raised the group's p99 from 0.38 to 0.55 s in one run on shared cores, whose noise hid any gain for appends. It was not kept.
 
 With no feed, the only new work is one more question to the registry for each scrape of `/metrics/cluster`.
+
+## Spreading the reads
+
+Those three turns still sent a third of the reads at once. A worker now gives each read a delay by its notice's place in the batch, and starts those that are due every 5 ms.
+
+Whole runs could not show the gain. At scale 0.025 on half of a busy machine, the wave's p99 was 17 and 36 ms with no feed, 87 and 43 with bursts, and 17 and 30 with spread reads, and up to 4% was stolen.
+So [a variant](variants/switched-interfaces-and-feed.patch) changes its behaviour every 0.9 s within one wave of 65 s, which gives each behaviour twelve slots. The data was in memory. Under 1% was stolen, and the load's lag p99 was at most 1.5 ms.
+
+| append p99 in the wave, ms | in the median slot of each run | over all slots of each run |
+|---|---|---|
+| The collector rests, and nothing is read | 10.2, 6.7, 60.8 | 15.4, 19.3, 61.0 |
+| Notices are collected and stored, and nothing is read | 10.4, 6.8, 62.3 | 14.2, 7.4, 63.9 |
+| Each batch is read at once | 13.2, 8.7, 62.1 | 59.1, 9.9, 63.4 |
+| The reads are spread | 10.6, 6.6, 64.3 | 17.1, 7.1, 62.8 |
+
+So the bursts of reads cost 2 to 3 ms, and spreading them takes that away. Collecting, confirming and the partitions' own appends cost nothing that shows, and nor does unfolding rows, so rows still serve no reads.
+The price is the group's lag, whose p99 rose from 0.37 to 0.51 s. A resting collector is not quite a cluster with no feed, since replicas still keep their announced positions.
+
+The third run says nothing about the feed. One hot stream had a p99 of 72 ms throughout, and the clients counted 150,000 redirects against the usual 20,000. Its cause was not traced.
+
+**Not shown.** The wave's own limit of B + 2 ms was missed in these runs with and without the feed. The comparison has not been repeated at scale 0.05 on a quiet machine.

@@ -15,11 +15,10 @@ import java.util.regex.Pattern;
  * @param partitions how many streams hold the notices, or 0 if the feed is off
  */
 public record FeedSetting(long id, int partitions) {
-    // Every cluster begins so. A feed lets a program follow every stream, a third of a second behind at p99
-    // in a wave. It is off because notices are collected and stored whether or not anyone reads them. With one
-    // group of everything, the servers used about 5% more processor time, and append p99 in the wave rose from
-    // 8 ms to between 10 and 15. Run `streamlift feed enable` before the first indexer, audit or mirror starts.
-    // See journal/feed.md.
+    // Every cluster begins so. A feed lets a program follow every stream, half a second behind at p99 in a wave.
+    // It is off because notices are collected and stored whether or not anyone reads them. With one group of
+    // everything, the servers used about 5% more processor time. Run `streamlift feed enable` before the first
+    // indexer, audit or mirror starts. See journal/feed.md.
     public static final FeedSetting NEVER = new FeedSetting(0, 0);
     public static final int MAX_PARTITIONS = 256;
 

@@ -3,13 +3,9 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.feed.item.FeedItem;
-import io.streamlift.protocol.feed.FeedSetting;
-import io.streamlift.protocol.registry.Selection;
-import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.FeedProcess;
 import io.streamlift.sim.cluster.SimFeed;
@@ -121,16 +117,7 @@ class FeedAfterFalseVouchTest {
             cluster = SimulatedCluster.of(seed, "a", "b", "c", "d", "e", "f");
             stream = cluster.createStreamOn("a");
             stream.moveAndAwaitSettled("b", "c", "a");
-            feed = requireNonNull(SimFeed.enable(cluster, 1, ofDays(1)));
-            feed.onHandled(this::take);
-            cluster.runUntil(feed::isActive);
-            feed.addCollector();
-            feed.addWorker();
-            cluster.runUntil(feed::hasGroup);
-            cluster.runFor(ofSeconds(1));
-            long wave = cluster.startWave(
-                    WaveSpec.of(Selection.ofPrefix(FeedSetting.PREFIX), 3).withOnto(List.of("d", "e", "f")));
-            cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+            feed = FeedTest.start(cluster, 1, ofDays(1), this::take);
             stream.appendAndAwaitAck("kept");
             cluster.runFor(ofSeconds(3));
         }

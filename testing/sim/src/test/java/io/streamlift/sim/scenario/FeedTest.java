@@ -25,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -447,10 +448,14 @@ class FeedTest {
         return start(1, ofDays(1));
     }
 
-    /** The feed's own streams are kept on d, e and f, away from the faults. */
     private SimFeed start(int partitions, Duration keep) {
+        return start(cluster, partitions, keep, items::add);
+    }
+
+    /** The feed's own streams are kept on d, e and f, away from the faults. */
+    static SimFeed start(SimulatedCluster cluster, int partitions, Duration keep, Consumer<FeedItem> listener) {
         SimFeed feed = requireNonNull(SimFeed.enable(cluster, partitions, keep));
-        feed.onHandled(items::add);
+        feed.onHandled(listener);
         cluster.runUntil(feed::isActive);
         feed.addCollector();
         feed.addWorker();
