@@ -149,4 +149,6 @@ The price is the group's lag, whose p99 rose from 0.37 to 0.51 s. A resting coll
 
 The third run says nothing about the feed. One hot stream had a p99 of 72 ms throughout, and the clients counted 150,000 redirects against the usual 20,000. Its cause was not traced.
 
+After these changes and those for a false vouch, seeds 62001001 to 62002500 passed. Of them 753 had a feed.
+
 **Not shown.** The wave's own limit of B + 2 ms was missed in these runs with and without the feed. The comparison has not been repeated at scale 0.05 on a quiet machine.
