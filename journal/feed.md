@@ -103,6 +103,7 @@ The node runs the Java worker, and numbers its items. Acknowledgements are cumul
 
 A worker was first charged a flat 21 MiB. But each partition could hold 15,000 unfinished streams at about 400 bytes, and a page of 1 MiB, so 256 partitions could take over a gigabyte. A fixed split of 21 MiB would have left each of those 90 streams,
 and could not have taken over a Java worker's checkpoint. So the worker now counts what it holds, and asks the port for more. The sizes of its objects are computed from their fields, and were not measured.
+Without its bound on reads, the case of 256 partitions in `FeedLimitsTest` fails: the node runs out of room for answers, and closes the connection.
 
 A group's lag is taken at its last save while that is recent. Against the present time, a group that keeps up would have shown anything from 0 to 2 s.
 
