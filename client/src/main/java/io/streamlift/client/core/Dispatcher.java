@@ -390,10 +390,10 @@ final class Dispatcher {
         if (call instanceof StreamCall streamCall) {
             router.forget(streamCall.stream);
             if (problem.equals(ResponseHandler.NO_LEADER)) {
-                problem += " among "
-                        + streamCall.route.quorum().stream()
-                                .mapToObj(links::nameOf)
-                                .toList();
+                NodeList quorum = streamCall.route.quorum();
+                problem += quorum.isEmpty()
+                        ? ", since no node could learn from the registry where the stream is"
+                        : " among " + quorum.stream().mapToObj(links::nameOf).toList();
                 if (!call.nodesReason.isEmpty()) {
                     problem = call.nodesReason + "; after that answer, " + problem;
                 }
