@@ -23,6 +23,11 @@ record Route(int epoch, int leader, NodeList quorum, NodeList next) {
         return quorum.isEmpty() || quorum.size() >= 3 || !next.isEmpty();
     }
 
+    /** Whether it was last known to have no majority without its leader, though it may be moving to one. */
+    boolean hadFewCopies() {
+        return !quorum.isEmpty() && quorum.size() < 3;
+    }
+
     Route ledBy(int node) {
         return new Route(epoch, node, quorum, next);
     }

@@ -193,7 +193,7 @@ final class Router {
         }
         // A stream that only a demoted home can serve is remembered, or each call would look for a stand-in.
         if (route.leader() == links.homeOf(stream)
-                && !(links.standIns.isDemoted(route.leader()) && !route.mayHaveOtherMajority())) {
+                && !(links.standIns.isDemoted(route.leader()) && route.hadFewCopies())) {
             cache.remove(stream);
         } else {
             cache.put(stream, route);

@@ -17,7 +17,7 @@ final class StandIns {
     int choose(int leader, StreamCall call) {
         Link link = links.existing(leader);
         if (link == null
-                || !(link.isLate() || link.detours.isDemoted())
+                || !(link.isLate() || (link.detours.isDemoted() && !call.route.hadFewCopies()))
                 || call.toldOfLeader
                 || !mayTakeOver(leader, call)) {
             return NodeList.NOBODY;

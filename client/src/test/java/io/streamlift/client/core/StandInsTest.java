@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,16 @@ class StandInsTest {
     void aStreamWithOneCopyIsLookedForElsewhereOnlyOnce() {
         setDemoted(true);
         next.redirects(1, 1, 1);
+        assertThat(append()).containsExactly("2", "1");
+        assertThat(append()).containsExactly("1");
+    }
+
+    /** A hot stream's move takes minutes. Its demoted owner sends clients on by itself once that has ended. */
+    @Test
+    void soIsOneThatIsStillBeingCopied() {
+        setDemoted(true);
+        StreamRecord moving = new StreamRecord(2, NodeList.of(1), NodeList.of(1, 2, 3));
+        next.answers(request -> new Response.Redirect(request.id(), moving, 1, false, null));
         assertThat(append()).containsExactly("2", "1");
         assertThat(append()).containsExactly("1");
     }
