@@ -75,11 +75,56 @@ So the gain of the spacing, which was measured within one run, did not survive t
 
 The next step is to trace the stalls with the probes, or to halve the range of commits.
 
-## What did not pay
+## The second round
+
+The probes now also take a stalled thread's stack, in the nodes and in the load generator. A p99 is kept if under 30 ms in every 3 s of appends are over the limit, so we counted that *excess* for each 3 s. After a wave it is 6 to 9.
+There were 18 runs on the quiet machine, one for each variant. The host stole much in seven of them, which are left out. Twelve had four tenths of the streams and a wave of about 42 s. Six had all the streams, and only the wave's first 37 s.
+
+### The stalls
+
+| stall | cause | what was done |
+|---|---|---|
+| 70 to 800 ms, about 7 to 12 s into the wave, on all nodes at once | The load generator's. In the two runs that caught it waiting, its threads stood in `shmem_fallocate`: its heap had outgrown the 1.9 GB that were touched at its start. | `workload` touches 4% of the memory. That mends the measurement, and not the store. |
+| 20 to 43 ms at the wave's start, and about 7 every 5 s | `ActiveFirst` went through all active streams in one task. | It takes 256 at a time. |
+| 2 to 24 ms | A loop took in a page of 512 streams at once. | A wave that is in no hurry asks for 128. |
+| 2 to 3 ms in every tick, for a minute | A node was demoted in a calm cluster, since idle new nodes lowered the median, and `DemotedRows` then searched its rows. | [The rule was changed](demotion.md). One of the six later runs still demoted a node, on a disturbed host and with feedback off. |
+| 175 ms, once in 18 runs | A hot stream waited to be written as it changed its leader. | Nothing. |
+
+Waves that kept a moderate pace had 0 to 9 takeovers and lost no peer. The nodes' safepoints were under 10 ms where we looked. We saw nothing of the age clock or of shared sockets, but did not switch them off.
+
+### The pace
+
+The pace is now the work that is left over the time that is left (`WavePace`). A shard that has fallen behind passes its even pace by at most a quarter. Its own aim no longer limits what it grants its peers, or no hot stream could be copied quickly to an old node.
+
+**The first form failed.** It kept one mean length for active streams and one for idle ones. But the busiest streams are also the longest, so the first few made the estimate several times too high.
+With feedback off, the cluster then copied 260 to 320 MB/s, and the p99 was 54 to 156. The lengths of active streams are now counted one by one, since they are in memory anyway.
+
+That failure showed what is cheap. Once its bytes were gone and its code was warm, **2,300 streams a second had an excess of 10 to 40**, which is about the limit. The active twentieth of the streams holds most of the bytes, and a byte costs a loop about 1.6 ns at each end.
+So an even pace still moves few streams in its first 25 s, and copies 100 MB/s then. In the one undisturbed run with all the streams, the excess of that phase was 10 to 170, and 450 to 880 in the first 3 s of work.
+
+### The first fifth
+
+The two hot streams take 85% of the appends to the wave's streams, so nine tenths within a fifth means both of them within 22 s. One has about 310 MB and goes to three new nodes. With 2 s to begin and 3 to store and promote, its node must send 55 MB/s, and 6 more for what is appended meanwhile.
+Neither a disk nor a link limits that. But it takes a tenth of a loop that is 80% busy already. Busy streams of over 16 MiB now get eight ninths of a shard's budget, and up to 64 MiB/s. In two runs the one that changes its leader did so after 26 and 25 s, where it took 64 to 71.
+
+### The compiler
+
+The servers now run with `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`. An old node threw away compiled code 8 times in a wave, against about 210. At an even pace, the first 3 s had a p99 of 17 against 40, and the wave 11 against 15, in one run each.
+The loops used 3 to 10% more at Hearthline's load. Three nodes at 150,000 appends/s served 24,700 and 24,300 appends a CPU-second with the flags, and 25,600, 23,900 and 24,800 without, on a shared machine with up to 2.5% stolen. Their p99 was 19 and 27 against 9 to 16, so that deserves a quiet run.
+
+### What stands in the way
+
+- **The loops of the two hot streams are 90 to 94% busy in a wave**, and 73% of the appends that were over the limit were theirs. No single task holds them up. Half of a loop's time is system calls, and a third is `send`.
+- **The first 3 s of work** use half of the whole wave's allowance or more. [A slow start](variants/wave-probes.patch) over 10 s did not help, though both of its runs were disturbed.
+- **Nodes still pass their aim** when their own waits have hardly risen, and copied up to 250 MB/s together. Forbidding that under load would cost `bench` over half its pace. It was not tried.
+- **The collector** delays a node's appends for 0.8 to 1% of the time. With 1.5 GiB of room for each loop and no proactive cycles, that was 0.4%. It was not taken, for the memory that it costs.
+- An ahead-of-time cache was not tried.
+
+## What did not pay in the first round
 
 | | |
 |---|---|
-| No speculation in the compiler (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | Code was thrown away 8 times instead of 110, and the compiler did a third less. The first 3 s still had a p99 of 12 to 20. The runs without it were disturbed, and its cost at saturation is unknown, so it was not taken. It is the best lead that is left. |
+| No speculation in the compiler (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | Code was thrown away 8 times instead of 110, and the compiler did a third less. The first 3 s still had a p99 of 12 to 20. The runs without it were disturbed, and its cost at saturation is unknown, so it was taken only in the second round. |
 | That, and earlier compiling | No change could be seen. |
 | [A rehearsal with 6,000 more streams](variants/rehearsing-idle-streams.patch) | It took 13 s of a core, and the wave compiled only a little less. |
 | A heap of 2.4 GB | It halved the cycles, for 1.5 GB a node. |
