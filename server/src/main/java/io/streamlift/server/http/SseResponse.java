@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,8 @@ final class SseResponse {
 
     private record Text(byte[] bytes, boolean last) implements Message {}
 
-    private record Events(SharedBatch batch, SseText.Format format) implements Message {}
+    private record Events(@Nullable Supplier<byte[]> heading, SharedBatch batch, SseText.Format format)
+            implements Message {}
 
     final TailReader reader;
 
@@ -137,7 +139,12 @@ final class SseResponse {
     }
 
     void send(SharedBatch batch, SseText.Format format) {
-        enqueue(new Events(batch, format));
+        send(null, batch, format);
+    }
+
+    /** The heading is a message that comes just before the events. Like theirs, its text is made only for the write. */
+    void send(@Nullable Supplier<byte[]> heading, SharedBatch batch, SseText.Format format) {
+        enqueue(new Events(heading, batch, format));
     }
 
     void endWith(byte[] text) {
@@ -166,9 +173,13 @@ final class SseResponse {
         long queuedBytes = 0;
         boolean last = false;
         for (Message next; !last && textBytes < WRITE_BYTES && (next = queue.poll()) != null; ) {
+            if (next instanceof Events events && events.heading != null) {
+                parts.add(events.heading.get());
+                textBytes += parts.getLast().length;
+            }
             byte[] text = switch (next) {
                 case Text(byte[] bytes, boolean _) -> bytes;
-                case Events(SharedBatch batch, SseText.Format format) -> batch.encoded(format, format::encode);
+                case Events events -> events.batch.encoded(events.format, events.format::encode);
             };
             last = next instanceof Text whole && whole.last;
             messages.add(next);

@@ -152,10 +152,7 @@ final class TailSet {
         @Override
         public void onEvents(SharedBatch batch) {
             // The text of the events is shared with other readers, so it cannot hold the key.
-            if (key != null) {
-                tell("event: events", _ -> {});
-            }
-            response.send(batch, format);
+            response.send(key == null ? null : () -> message("event: events", _ -> {}), batch, format);
         }
 
         @Override
@@ -195,13 +192,17 @@ final class TailSet {
         }
 
         void tell(String fields, Consumer<JsonGenerator> details) {
-            response.send(SseText.message(fields, Json.object(out -> {
+            response.send(message(fields, details));
+        }
+
+        private byte[] message(String fields, Consumer<JsonGenerator> details) {
+            return SseText.message(fields, Json.object(out -> {
                 out.writeStringProperty("stream", stream);
                 if (key != null) {
                     out.writeStringProperty("key", key);
                 }
                 details.accept(out);
-            })));
+            }));
         }
 
         void close() {
