@@ -87,7 +87,7 @@ export class Batches {
       const refuse = (failure: Failure) =>
         finish(failure.inDoubt || ["refused", "rate_limited"].includes(failure.error.code) ? failure : "alone");
       const abort = transport.begin(node, { method: "POST", path: "/v1/batch", body }, finish, (response) => {
-        if (response.statusCode !== 200 || response.headers["content-type"] !== "application/x-ndjson") {
+        if (response.statusCode !== 200 || !response.headers["content-type"]?.startsWith("application/x-ndjson")) {
           transport.readFailure(node, response, refuse);
           return;
         }

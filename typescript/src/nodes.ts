@@ -29,7 +29,14 @@ export class Nodes {
 function urlOf(address: unknown): URL {
   const url = typeof address === "string" && URL.canParse(address) ? new URL(address) : undefined;
   if (url?.password) throw malformed("a node's address cannot have a password; use the option token");
-  if (!url || !/^https?:$/.test(url.protocol) || url.username || url.search || url.hash) {
+  if (
+    !url ||
+    !/^https?:$/.test(url.protocol) ||
+    url.username ||
+    url.search ||
+    url.hash ||
+    /\/v1\/?$/.test(url.pathname)
+  ) {
     throw malformed(`a node's address looks like "http://10.0.0.11:7401", not ${shown(address)}`);
   }
   return url;

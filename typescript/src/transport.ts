@@ -179,7 +179,9 @@ function brokenAt(node: URL, cause: NodeJS.ErrnoException, socket: Socket | null
   if (cause.code === "EPROTO") return misconfigured("does not speak TLS; try http://");
   if (cause.code?.startsWith("HPE_"))
     return misconfigured("does not speak HTTP; give a node's HTTP port, and https:// if it is secured");
-  return new StreamliftError("refused", `${node.origin}: ${cause.message || String(cause.code)}`, { cause });
+  const hungUpInTheClear = node.protocol === "http:" && cause.code === "ECONNRESET" && socket?.bytesRead === 0;
+  const hint = hungUpInTheClear ? "; if the cluster is secured, use https://" : "";
+  return new StreamliftError("refused", `${node.origin}: ${cause.message || String(cause.code)}${hint}`, { cause });
 }
 
 function parseObject(parts: Buffer[]): object {

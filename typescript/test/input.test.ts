@@ -13,6 +13,7 @@ circular.push(circular);
 const CASES: [RegExp, () => unknown][] = [
   [/looks like "http:/, () => new Streamlift({ nodes: ["10.0.0.11:7401"] })],
   [/looks like "http:/, () => new Streamlift({ nodes: ["localhost:7401"] })],
+  [/looks like "http:/, () => new Streamlift({ nodes: ["http://a:7401/v1"] })],
   [/nodes must be an array/, () => new Streamlift({ nodes: "http://a" as never })],
   [/at least one address/, () => new Streamlift({ nodes: [] })],
   [/^(?!.*secret).*use the option token/, () => new Streamlift({ nodes: ["https://u:secret@a"] })],
