@@ -118,6 +118,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Setting metadata and its limits in one step](metadata-in-the-registry.md)
 - [Many tails on one connection](many-tails.md)
 - [What HTTP, gRPC and the command line cost](interfaces.md)
+- [A TypeScript client](typescript-client.md)
+- [Sets of tails behind a balancer](behind-a-balancer.md)
+- [Last events, and telling a tail of a truncation](chat-needs.md)
 - [Retention for a prefix](retention-by-prefix.md)
 - [The factor of new streams](default-factors.md)
 - [The audit trail, and tokens that expire](audit-trail.md)
