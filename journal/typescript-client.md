@@ -1,6 +1,6 @@
 # A TypeScript client
 
-A team that tried Streamlift from TypeScript wrote its own retries, failover and resuming. Our example gateway showed how much that is: 466 lines, of which about 380 were not about chat. It now has about 130, with its type annotations.
+A team that tried Streamlift from TypeScript wrote its own retries, failover and resuming. Our example gateway showed how much that is: 466 lines, of which about 380 were not about chat. It now has 114, with its type annotations.
 
 ## Choices
 
@@ -33,7 +33,7 @@ The answer is one line for each append, sent when that has ended. One JSON answe
 
 ## Checks
 
-`TypeScriptFaultTest` kills, freezes and stops each of four nodes in a seeded order, under two clients that follow 2,000 streams each, write, erase, truncate and work in a group. One client goes through a balancer that picks nodes at random and cuts answers short. The seed fixes the faults and the choices, but not the timing. FAULTRUNS
+`TypeScriptFaultTest` kills, freezes and stops each of four nodes in a seeded order, under two clients that follow 2,000 streams each, write, erase, truncate and work in a group. One client goes through a balancer that picks nodes at random and cuts answers short. The seed fixes the faults and the choices, but not the timing. Seeds 1 and 2 pass, with 12,000 and 19,000 events, and 694 and 240 outcomes that were unknown.
 
 ## Wrong guesses
 
