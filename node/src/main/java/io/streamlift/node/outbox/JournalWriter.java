@@ -59,6 +59,7 @@ public final class JournalWriter {
     private long lastWaitNanos;
     private long flushedNanos;
     private long lastFlushNanos;
+    private long earlierFlushNanos;
     private long usualFlushNanos;
 
     public JournalWriter(
@@ -158,12 +159,17 @@ public final class JournalWriter {
         keepIfItFits(batch);
     }
 
-    /** Batches that end together have shared one flush. It takes two slow flushes in a row to raise the limit, so one stall does not. */
+    /**
+     * Batches that end together have shared one flush. One stall does not raise the usual time, and one batch that joined a flush
+     * half way does not lower it.
+     */
     private void notePace(long nowNanos, long waitNanos) {
         long flushNanos = Math.min(waitNanos, nowNanos - flushedNanos);
         flushedNanos = nowNanos;
         if (flushNanos >= waitNanos / 8) {
-            usualFlushNanos = Math.min(flushNanos, lastFlushNanos);
+            usualFlushNanos = Math.clamp(
+                    earlierFlushNanos, Math.min(flushNanos, lastFlushNanos), Math.max(flushNanos, lastFlushNanos));
+            earlierFlushNanos = lastFlushNanos;
             lastFlushNanos = flushNanos;
         }
     }
@@ -191,7 +197,7 @@ public final class JournalWriter {
         return worst;
     }
 
-    /** The shorter of the last two flushes. */
+    /** The median of the last three flushes. */
     public int usualFlushMillis() {
         return (int) Math.min(Limits.MAX_DEADLINE_MILLIS, usualFlushNanos / 1_000_000);
     }
