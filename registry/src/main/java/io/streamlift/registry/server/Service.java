@@ -32,6 +32,7 @@ final class Service {
     private final RaftConnections relays;
     private final MemberRejoin rejoin;
     private final MemberRollbackDetector rollbackDetector;
+    private final ViewRation views = new ViewRation(System.nanoTime());
 
     /** The relays have connections of their own, so that nodes cannot hold up Raft's messages. */
     Service(
@@ -189,12 +190,16 @@ final class Service {
     }
 
     /** A caller keeps its own mark unless this member holds it, or the evidence against a registry that is behind would be lost. */
-    private static CompletableFuture<Answer> wrap(
-            Member.Run run, RegistryMark seen, CompletableFuture<RegistryReply> reply) {
+    private CompletableFuture<Answer> wrap(Member.Run run, RegistryMark seen, CompletableFuture<RegistryReply> reply) {
         return reply.handle((value, failure) -> {
             LeaderEpochs history = run.registry().history();
             RegistryMark mark = history.holds(seen) ? history.latest() : RegistryMark.NONE;
-            return failure == null ? new Answer.Reply(value, addresses(run).hashCode(), mark) : NOT_HERE;
+            return failure == null
+                    ? new Answer.Reply(
+                            views.admit(value, System.nanoTime()),
+                            addresses(run).hashCode(),
+                            mark)
+                    : NOT_HERE;
         });
     }
 }

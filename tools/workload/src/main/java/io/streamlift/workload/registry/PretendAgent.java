@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node sends whether or not it has work: boots, heartbeats with its witnesses' affairs in them, and reports of its clock. */
 final class PretendAgent {
-    private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long READY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** After a farewell, for every node to hear of it. After a crash, for the registry to notice it first. */

@@ -37,7 +37,10 @@ final class PretendLink implements AutoCloseable {
             if (request instanceof NodeRequest.Change change) {
                 ledger.refusedChanges.add(change.changes().size());
             }
-            pause(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+            pause(
+                    request instanceof NodeRequest.Heartbeat
+                            ? PretendAgent.HEARTBEAT_NANOS
+                            : TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
             reply = link.ask(request).join();
         }
         if (!expected.isInstance(reply)) {
