@@ -31,10 +31,13 @@ public final class PeerHealth {
     private final Stats stats;
     private final int shard;
     private final PacketLossDetector packetLoss;
+    private final SlowSpell ownSlowSpell = new SlowSpell();
     private int fullPeers;
 
     /** As of the last tick. It spares each append a look at its peers. */
     private boolean anySilent;
+
+    private boolean justMissedAPeer;
 
     PeerHealth(Peers peers, PeerTable table, Membership membership, NodeLoad load, Host host, Stats stats, int shard) {
         this.peers = peers;
@@ -61,8 +64,13 @@ public final class PeerHealth {
     /** Judges this node by comparing it with its peers. They hear of the outcome in its frames. */
     void tick(long elapsedMillis) {
         anySilent = false;
+        justMissedAPeer = false;
+        ownSlowSpell.tick(isSlow(membership.self()), elapsedMillis);
         for (Peer peer : table.all()) {
+            peer.slowSpell.tick(peer.fitness == Fitness.SLOW, elapsedMillis);
             anySilent |= peer.silent;
+            justMissedAPeer |= peer.silent && !peer.wasSilent;
+            peer.wasSilent = peer.silent;
             if (peer.everAnswered && isFreshlyMissed(peer)) {
                 load.noteLostPeer(shard);
             }
@@ -127,7 +135,16 @@ public final class PeerHealth {
 
     /** Whether the leader's streams would be better off with the other node. Either may be this one. */
     public boolean shouldRelieve(int leader, int other) {
-        return verdictOn(leader).yieldsTo(verdictOn(other));
+        Verdict ofLeader = verdictOn(leader);
+        Verdict ofOther = verdictOn(other);
+        return ofLeader.yieldsTo(ofOther)
+                || (ofOther.compareTo(Verdict.SLOW) < 0
+                        && slowSpellOf(leader).hasLasted()
+                        && slowSpellOf(other).isLongPast());
+    }
+
+    private SlowSpell slowSpellOf(int node) {
+        return node == membership.self() ? ownSlowSpell : table.get(node).slowSpell;
     }
 
     /** Whether the node, which may be this one, is so much later than its peers that it leads only where no other member can. */
@@ -138,6 +155,16 @@ public final class PeerHealth {
     /** Whether the node has been quiet for long enough to be taken over, though it is not yet down. */
     public boolean isSilent(int node) {
         return anySilent && node != membership.self() && table.get(node).silent;
+    }
+
+    /** Whether the node is silent or down. */
+    public boolean isMissed(int node) {
+        return !peers.isAlive(node) || isSilent(node);
+    }
+
+    /** Whether some peer fell silent at the last tick. */
+    public boolean hasJustMissedAPeer() {
+        return justMissedAPeer;
     }
 
     /**

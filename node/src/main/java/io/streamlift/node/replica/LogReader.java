@@ -42,6 +42,9 @@ public final class LogReader {
     /** Twice what those take, since a page ends only with a chunk. */
     private static final int ID_PAGE_BYTES = 512 << 10;
 
+    /** What an id takes that has a chunk to itself. */
+    private static final int LONE_ID_BYTES = 128;
+
     /** So many readings begin at known damage before one begins at the start, and more for a long history. */
     private static final int MIN_SHORTCUTS = 16;
 
@@ -157,8 +160,10 @@ public final class LogReader {
             long sinceMillis,
             BooleanSupplier stillWanted,
             Consumer<List<SealedIds>> done) {
-        // One position takes one chunk, which is about a piece at most.
-        int bytes = end - from == 1 ? PIECE_BYTES : ID_PAGE_BYTES;
+        // One position takes one chunk, which is about a piece at most. A failover reads thousands of short logs.
+        int bytes = (int) Math.min(
+                end - from == 1 ? PIECE_BYTES : ID_PAGE_BYTES,
+                LONE_ID_BYTES * replica.log().last().position());
         Runnable read = () -> {
             forIds.reserve(bytes);
             storage.readIds(

@@ -40,7 +40,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * One node's HTTP port. Its own threads accept connections and answer health checks. Other connections move to the API's
- * threads, which serve gRPC and move HTTP's bytes, and workers do the rest. So the health check never waits behind a
+ * threads, which serve gRPC, move HTTP's bytes and parse its small appends, and workers do the rest. So the health check never waits behind a
  * large body, or behind the first requests of a JVM that has just started.
  */
 public final class HttpApi implements AutoCloseable {
@@ -127,13 +127,12 @@ public final class HttpApi implements AutoCloseable {
         }
         HttpRequest head =
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.valueOf(forwarded.method()), forwarded.uri());
+        head.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + forwarded.token());
         long now = System.nanoTime();
         var requester = new Requester(now, now, () -> true, () -> false, UnaryOperator.identity());
         var request = new ApiRequest(head, forwarded.body(), workers.next(), traffic, memory, requester);
-        return CompletableFuture.runAsync(
-                        () -> head.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + forwarded.token()),
-                        request.thread())
-                .<Reply>thenCompose(_ -> routes.answer(request).thenApply(Reply.class::cast))
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(routes::answer, request.thread())
                 .handle((reply, failure) -> {
                     memory.close();
                     return Forwarding.answer(

@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +48,58 @@ class SlowNodeTest {
         assertThat(stream.inspectOn("a").leading()).isTrue();
         traffic.finishWithNothingLost();
         assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+    }
+
+    @Test
+    void aLeaderThatStaysSlowYieldsToAMemberThatIsOnlyBusy() {
+        keepAllBusy();
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+
+        a.disk().slowTo(ofMillis(400));
+        cluster.runFor(ofSeconds(8));
+
+        assertThat(count(cluster.node("b"), "fitness")).isEqualTo(Fitness.BUSY.ordinal());
+        assertThat(count(cluster.node("c"), "fitness")).isEqualTo(Fitness.BUSY.ordinal());
+        assertThat(count(a, "handovers_when_slow_total")).isOne();
+        traffic.finishWithNothingLost();
+    }
+
+    @Test
+    void busyNodesThatEachBecomeSlowAsTheyLeadSeldomTradeAStream() {
+        keepAllBusy();
+        var traffic = new Traffic(cluster, stream, ofMillis(20));
+        List<SimNode> leaders = new ArrayList<>(List.of(a));
+        long endNanos = cluster.world().nowNanos() + ofMinutes(2).toNanos();
+
+        while (cluster.world().nowNanos() < endNanos) {
+            for (SimNode node : cluster.nodes()) {
+                if (stream.inspectOn(node.name()).leading()) {
+                    if (!node.equals(leaders.getLast())) {
+                        leaders.add(node);
+                    }
+                    node.disk().slowTo(ofMillis(400));
+                } else {
+                    node.disk().recover();
+                }
+            }
+            cluster.runFor(ofSeconds(1));
+        }
+
+        assertThat(leaders.size()).isBetween(3, 12);
+        traffic.finishWithNothingLost();
+    }
+
+    /** Calls that wait for a late registry do that. */
+    private void keepAllBusy() {
+        cluster.registry().lagBy(ofSeconds(2));
+        AtomicLong created = new AtomicLong();
+        cluster.world().every(ofMillis(40), () -> {
+            for (SimNode node : cluster.nodes()) {
+                SimStream fresh = cluster.stream("new/" + created.incrementAndGet());
+                var _ = node.door().append(fresh, fresh.prepare(Request.ANY_POSITION, "first"), true);
+            }
+        });
+        cluster.runFor(ofSeconds(3));
     }
 
     @Test

@@ -46,8 +46,8 @@ class TakeoverTest {
     }
 
     @Test
-    void aPausedLeaderCostsAnAppendUnder400Milliseconds() {
-        assertThat(slowestAppendsAfter(scene -> scene.leader.pause())).allMatch(millis -> millis < 400);
+    void aPausedLeaderCostsAnAppendUnderAQuarterOfASecond() {
+        assertThat(slowestAppendsAfter(scene -> scene.leader.pause())).allMatch(millis -> millis < 250);
     }
 
     @Test
@@ -59,7 +59,7 @@ class TakeoverTest {
                         }
                     }
                 }))
-                .allMatch(millis -> millis < 400);
+                .allMatch(millis -> millis < 250);
     }
 
     @Test
@@ -102,6 +102,20 @@ class TakeoverTest {
                     .isLessThanOrEqualTo(2);
             scene.traffic.finishWithNothingLost();
         }
+    }
+
+    @Test
+    void aLeaderThatStallsEveryQuarterOfAMinuteIsSoonLeftAlone() {
+        Scene scene = new Scene(1, ofMillis(20));
+        long takeovers = scene.count("takeovers_total");
+
+        for (int i = 0; i < 20; i++) {
+            scene.stall(ofMillis(300));
+            scene.cluster.runFor(ofMillis(15_013));
+        }
+
+        assertThat(scene.count("takeovers_total") - takeovers).isBetween(1L, 6L);
+        scene.traffic.finishWithNothingLost();
     }
 
     @Test
