@@ -5,6 +5,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.ViewHistory;
+import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.NodeHealth;
 import io.streamlift.protocol.registry.PeerCut;
 import io.streamlift.registry.placement.Placement;
@@ -297,6 +298,9 @@ public final class NodeTable {
         PeerCut cutBefore = node.health.cut();
         boolean tookAppends = takesAppends(id);
         boolean hasFilled = health.full() && !node.health.full() && !globals.replays(OldRule.NODE_HISTORY_UNKEPT);
+        if (node.health.fitness() == Fitness.SLOW && health.fitness() != Fitness.SLOW && globals.hasFourthVersion()) {
+            node.relievedMillis = globals.nowMillis;
+        }
         // Until a node has been through its replicas, only its last process knows who lags behind it.
         node.health = health.audited() || replays(OldRule.LAG_ENDS_WITH_ITS_LEADER)
                 ? health

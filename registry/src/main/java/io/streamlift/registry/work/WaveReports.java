@@ -1,7 +1,6 @@
 package io.streamlift.registry.work;
 
 import io.streamlift.protocol.cluster.NodeList;
-import io.streamlift.protocol.registry.Fitness;
 import io.streamlift.protocol.registry.RegistryReply.Estimate;
 import io.streamlift.protocol.registry.RegistryReply.WaveAppends;
 import io.streamlift.protocol.registry.SampledAppend;
@@ -281,8 +280,8 @@ public final class WaveReports {
                                         || !others.canAdvance(wave, shape.quorum())));
     }
 
-    private static boolean isSlowTarget(Wave wave, NodeEntry node) {
-        return node.isUp() && !node.draining && wave.allows(node.id()) && node.health.fitness() == Fitness.SLOW;
+    private boolean isSlowTarget(Wave wave, NodeEntry node) {
+        return node.isUp() && !node.draining && wave.allows(node.id()) && node.wasSlowLately(tables.globals.nowMillis);
     }
 
     static String cutLinks(NodeTable nodes, int id) {
