@@ -113,9 +113,11 @@ final class TestCluster implements AutoCloseable {
         results.forEach(result -> assertThat(result.join()).isInstanceOf(AppendResult.Appended.class));
     }
 
-    /** Runs a wave to its end. */
+    /** Runs a wave to its end. It sets no default for new streams. */
     WaveStatus wave(String prefix, int factor, String... onto) throws InterruptedException {
-        WaveSpec spec = WaveSpec.of(Selection.ofPrefix(prefix), factor).withOnto(List.of(onto));
+        WaveSpec spec = WaveSpec.of(Selection.ofPrefix(prefix), factor)
+                .withOnto(List.of(onto))
+                .withExistingOnly(true);
         long id = client.admin().startWave(spec).join().id();
         eventually(
                 "the wave to factor " + factor + " ends",
