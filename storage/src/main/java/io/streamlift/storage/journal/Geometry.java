@@ -3,10 +3,10 @@ package io.streamlift.storage.journal;
 import static io.streamlift.protocol.Invariants.check;
 
 /**
- * The journal's sizes. The first three are part of its format.
+ * The journal's sizes. Those of a block and a segment are part of its format.
  *
  * @param blockBytes frames fill whole blocks, so that no sector is written again while it holds acknowledged data
- * @param frameBytes the most that one write and flush may carry
+ * @param frameBytes the most that one write and flush may carry, except during a peak
  * @param spareSegments how many recycled segments a busy journal keeps ahead of itself
  * @param peakBytesPerSecond a journal that grows this fast is at a peak, in which storage writes as little as it can
  */

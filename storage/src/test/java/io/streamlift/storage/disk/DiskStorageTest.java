@@ -109,12 +109,14 @@ class DiskStorageTest {
             var _ = journal(shard, new byte[1]);
         }
         long before = metric("journal_written_bytes_total");
+        long flushesBefore = metric("journal_flushes_total");
         byte[] huge = new byte[64 << 20];
         new Random(1).nextBytes(huge);
         var _ = journal(shard, huge);
 
         // One segment may have been begun before the peak.
         assertThat(metric("journal_written_bytes_total") - before).isLessThan(80 << 20);
+        assertThat(metric("journal_flushes_total") - flushesBefore).isLessThan(32);
         start(STANDARD);
         assertThat(Arrays.mismatch(replayed.getLast(), huge)).isEqualTo(-1);
     }

@@ -138,7 +138,7 @@ class StoreModelTest {
     @Test
     void andOneThatIsWipedWhilePeaksComeAndGo() {
         int wipesAtPeak = 0;
-        for (int seed = 0; seed < SEEDS / 2; seed++) {
+        for (int seed = 0; seed < SEEDS; seed++) {
             Run run = new Run(seed);
             run.settings = run.settings.with(run.settings.geometry().withPeakFrom(64L << (seed % 8)));
             run.erases = true;
