@@ -16,6 +16,7 @@ final class Peer implements PacketLossDetector.Link {
     int boot;
     boolean down;
     boolean silent;
+    boolean wasSilent;
     boolean everAnswered;
     boolean shunned;
     boolean full;
@@ -27,6 +28,7 @@ final class Peer implements PacketLossDetector.Link {
     int jitterPerMille;
     Fitness fitness = Fitness.FIT;
     Connectivity connectivity = Connectivity.UNKNOWN;
+    final SlowSpell slowSpell = new SlowSpell();
     final Stalls stalls = new Stalls();
     final Patience patience = new Patience(FailureDetector.SILENT_AFTER_MILLIS);
     long watchedUntil;
@@ -35,8 +37,13 @@ final class Peer implements PacketLossDetector.Link {
     long frameAt;
 
     long heardAt;
+
+    /** Whether it has spoken of a stream since it was last pinged. */
+    boolean wasBusy;
+
     long pingedAt = -FailureDetector.PING_MILLIS;
     long paddedAt;
+    long doubtedAt;
     long unansweredSince = -1;
     long echoedMillis = Long.MIN_VALUE;
 

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,12 +51,13 @@ final class SseResponse {
 
     private record Text(byte[] bytes, boolean last) implements Message {}
 
-    private record Events(SharedBatch batch, SseText.Format format) implements Message {}
+    private record Events(@Nullable Supplier<byte[]> heading, SharedBatch batch, SseText.Format format)
+            implements Message {}
 
     final TailReader reader;
 
     private final Channel channel;
-    private final HttpVersion version;
+    private final Connection connection;
     private final Traffic traffic;
     private final Budget.Share slot;
     private final Budget.Share backlog;
@@ -69,11 +71,28 @@ final class SseResponse {
     private @Nullable DirectChunks direct;
 
     /** Where an answer goes. */
-    record Connection(Channel channel, HttpVersion version, Budget.Share slot, Traffic traffic) {}
+    record Connection(Channel channel, HttpVersion version, Budget.Share slot, Traffic traffic) {
+        /** That of an answer whose length is not known. */
+        HttpResponse streamingHead(String contentType) {
+            HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            head.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                    // Otherwise nginx holds events back until they fill a buffer.
+                    .set("x-accel-buffering", "no");
+            if (version.equals(HttpVersion.HTTP_1_0)) {
+                // It has no chunks: the body ends when the connection does.
+                head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            } else {
+                head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+            }
+            return head;
+        }
+    }
 
     SseResponse(Connection connection, StreamliftClient client, Caller caller, int maxBacklogBytes) {
         channel = connection.channel;
-        version = connection.version;
+        this.connection = connection;
         traffic = connection.traffic;
         slot = connection.slot;
         // Closed behind the opening, whose id a tail from the end needs in order to resume.
@@ -120,7 +139,12 @@ final class SseResponse {
     }
 
     void send(SharedBatch batch, SseText.Format format) {
-        enqueue(new Events(batch, format));
+        send(null, batch, format);
+    }
+
+    /** The heading is a message that comes just before the events. Like theirs, its text is made only for the write. */
+    void send(@Nullable Supplier<byte[]> heading, SharedBatch batch, SseText.Format format) {
+        enqueue(new Events(heading, batch, format));
     }
 
     void endWith(byte[] text) {
@@ -149,9 +173,13 @@ final class SseResponse {
         long queuedBytes = 0;
         boolean last = false;
         for (Message next; !last && textBytes < WRITE_BYTES && (next = queue.poll()) != null; ) {
+            if (next instanceof Events events && events.heading != null) {
+                parts.add(events.heading.get());
+                textBytes += parts.getLast().length;
+            }
             byte[] text = switch (next) {
                 case Text(byte[] bytes, boolean _) -> bytes;
-                case Events(SharedBatch batch, SseText.Format format) -> batch.encoded(format, format::encode);
+                case Events events -> events.batch.encoded(events.format, events.format::encode);
             };
             last = next instanceof Text whole && whole.last;
             messages.add(next);
@@ -218,17 +246,8 @@ final class SseResponse {
 
     private void begin() {
         begun = true;
-        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        head.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, SseText.CONTENT_TYPE)
-                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                // Otherwise nginx holds events back until they fill a buffer.
-                .set("x-accel-buffering", "no");
-        if (version.equals(HttpVersion.HTTP_1_0)) {
-            // It has no chunks: the body ends when the connection does.
-            head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        } else {
-            head.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        HttpResponse head = connection.streamingHead(SseText.CONTENT_TYPE);
+        if (!connection.version.equals(HttpVersion.HTTP_1_0)) {
             direct = DirectChunks.of(channel);
         }
         var _ = channel.write(head);
