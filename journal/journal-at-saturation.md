@@ -49,7 +49,7 @@ Each version also ran once for 330 s, with no wait for a segment. The journal's 
 ## What is left
 
 **500,000 appends a second are still not sustained.** Before that last change, the quiet machine served them for 17 s. Then merges began, the journal waited for segments again, and the minute's mean was 331,000. Three nodes need about 1.4 GB/s of one disk
-at that rate, which is about what it has. Holding merges back would put that off by 40 s and write less, but would take the runs close to the 160 at which appends are refused. It was not tried. Nor were ten minutes of whole nodes.
+at that rate, which is about what it has. Holding merges back would put that off by 40 s and write less, but would take the runs close to the 160 at which appends are refused. It was [tried later](writing-less.md).
 
 ## Not taken: writing the journal past the page cache
 

@@ -39,6 +39,37 @@ The journal's column is the gain of allocating, and that of merges is the gain o
 - **Sealing later** would halve the states, but a loop's memory for unsealed events is already used up after about 10 s at this rate, and a restart would replay three times as much.
 - **Shorter records in the journal** could save 20, with a new format. Not built.
 
+## Ten minutes, at a fifth of the size
+
+One node at factor 1 had 200,000 streams, buffers of 103 MiB and a peak from 10 MiB/s. It was offered 100,000 appends a second on crowded cores, and served 79,000. The reading back was cut short, so this run checked no event.
+
+| minute | bytes for an append | of which merges | runs of history at its end |
+|---|--:|--:|--:|
+| 1 to 5 | 596 | 16 | 76 |
+| 6 | 594 | 21 | 90 |
+| 7 | 694 | 111 | 105 |
+| 8, 9, 10 | 820, 860, 829 | 230, 251, 233 | 98, 112, 106 |
+
+So the number of runs stays level for one more write of each byte. At full size that merge must pass about 150 MB/s on one thread, which was not tried.
+
+## Towards 500,000 a second
+
+No quiet 32-core machine was free, so `saturate.json` was not run. Three nodes with three loops each shared 16 cores with the load, and were offered 400,000 appends a second for 45 s. A whole suite of tests was using the same disk. The runs are in their order, every check held, and at most 0.4% was stolen.
+
+| | thousands served in each 15 s | p99 in each, ms | the load's lag p99 | bytes for an append, in the last 15 s |
+|---|---|---|---|--:|
+| After, with frames of 1 MiB | 300, 281, 258 | refusals throughout | 164, 21, 10 | 542 |
+| Before | 399, 399, 239 | 107, 216, refusals | 6, 9, 31 | 988 |
+| After, with frames of up to a segment | 381, 402, 400 | refusals, 317, 162 | 36, 8, 5 | 543 |
+
+With such lags no run shows a target met, and the disk was not the same in any two. "After" also has that day's changes to the loop.
+
+- **The first run found a limit that we had not seen.** The whole disk made only 611 flushes a second, and each journal moved 73 MB/s, which is a full frame of 1 MiB every 14 ms. So during a peak a frame may now fill its segment. The third run had a quicker disk, so it does not show that gain by itself.
+- **The refusals of the third run** came while its flushes had a p99 of 13 ms and its loops ran up to 58 ms late, so they were for want of processor.
+- **An append cost the three nodes 24 µs** in the third run, and about 23 in the second while that kept up. What merges no longer take was not seen in the total. Spills and the collector each took a little more.
+
+**The roofline.** 500,000 appends a second now need 0.9 GB/s of a disk that three nodes share, and 1.25 once history has 100 runs. They needed 1.5, and such a disk has 1.2 to 2.0. Two writes of each event alone are 0.7. They also need 12 cores for the nodes, of which storage takes 2, and about 4 for the load. Ten minutes leave 220 GB on that disk, which had 78 free.
+
 ## What a restart pays
 
 Three replicas took 273,000 appends a second for 40 s, and were killed and started together.
