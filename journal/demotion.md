@@ -73,3 +73,5 @@ Twenty four-core nodes had Hearthline's rates at factor 3, with short histories 
 **It lowers the p99 by about a third, and not by the half that we aimed at.** Each turn with it was better than the turns on either side, by 5 to 45%. Two bare round trips are most of what is left. With so much stolen, no target counts as met. The new rule kept to three nodes in twenty.
 
 **The first turn with demotion is left out, because it failed, with no node demoted.** One node became slow in second 24 and stayed so until 110. Its clients insisted on its members, whose pre-votes were denied 12,000 times a second. Answering those kept it slow, and made them too busy to relieve it. 48,700 operations failed in that turn. It is the same storm as at full size.
+
+A short run of the same cluster at `dad6eb67`, after slow leaders had learnt to yield, failed no operation. Its p99 was 74 when calm, 299 in the first 10 s after we starved one node, and 85 from then on. It does not show that the storm is gone, because that node had been demoted already.
