@@ -80,6 +80,8 @@ Calls that are too old for a prompt refusal are now kept for a second, and not 0
 | The p99 of those served | 1,155; 877; 1,319 | 1,073; 1,065; 1,229 |
 | The load's lag p99 | 5.1; 17.7; 6.4 | 3.4; 3.3; 4.1 |
 
+[A variant](variants/no-excuse-at-a-higher-pace.patch) lets no stall excuse a queue that grows while calls leave it faster than they did when it was calm. The client's tests pass with it. It was not timed, and so was left out.
+
 **The racers' workload** is now `workloads/racers-after-an-outage.json`, written again from its description. Before the changes above, the slowest append of a stream with no faulted node had taken 8.0 s, and then 3.9 and 10.1. It now took 2.7 s on 16 cores, 3.9 s on eight, and 25.6 s on four, where 8,268 operations failed.
 On eight cores the sampled calls that began after the return took at most 2 s. The returned nodes were cold, their loops were 30 to 90 ms late, and they cut the window to 32 while some 50,000 calls of the hot streams drained. The surviving nodes were a third busy. So the processors of the returned nodes stand in the way, and we found no queue to remove.
 

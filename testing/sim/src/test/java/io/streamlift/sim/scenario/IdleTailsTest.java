@@ -109,6 +109,30 @@ class IdleTailsTest {
         cluster.healAndVerify();
     }
 
+    /** The link fails just as the tails are held, so the holder has no reason yet to put its question off. */
+    @Test
+    void soItIsIfThatQuestionIsLostAtOnce() {
+        SimStream stream = streams.getLast();
+        SimNode holder = cluster.machineOf(stream.record().quorum().get(1));
+        Wire toOther = holder.endpoint()
+                .to(cluster.machineOf(stream.record().quorum().get(2)).endpoint());
+        cluster.node("a").endpoint().to(holder.endpoint()).cut(Wire.Cut.DROPS);
+        cluster.node("a").endpoint().to(cluster.client().endpoint()).cut(Wire.Cut.DROPS);
+        cluster.await(cluster.node("a").door().append(stream, stream.prepare(1, "second"), false));
+
+        cluster.node("a").kill();
+        while (count("tails_deferred_total") == 0) {
+            cluster.runFor(ofMillis(1));
+        }
+        toOther.cut(Wire.Cut.DROPS);
+        cluster.runFor(ofMillis(120));
+        toOther.mend();
+        cluster.runFor(ofSeconds(9));
+
+        assertThat(tails.getLast().nextPosition()).isEqualTo(2);
+        cluster.healAndVerify();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 1000", "true, 500"})
     void anEventThatOnlyTheOtherMemberHasIsDeliveredWithinASecond(boolean afterTheLeadersReturn, int millis) {
