@@ -38,9 +38,10 @@ The guide counts this as time that cannot be measured, but the old leader had me
 | Four waves of 20,000 streams beside 5,179 changes of retention, with a registry member killed every few seconds | Every limit and event was right, and no member stopped. |
 | The audit trail through faults | Each of 37 waves was there once, and all 93 erasures were there. |
 | An expired token, with the registry down, and after a restart, a rebuild and a restore | It was refused each time. Its tails ended over HTTP, gRPC and the native port. |
+| A flood of ids with the quicker takeovers, through eight faults | Of 466,000 acknowledgements, none was lost or stored twice. |
 | Fourteen ways for a tail to meet a truncation | It was told in each. |
 | Ten slow or stalled tails in the clear, with 6,000 events of up to 9 KB | All arrived whole and in order. |
-| A chat backend that was written from the TypeScript manual, behind a balancer, through 11 faults | Its 2,139 posts were stored once, and 24 watchers and a search index agreed with them. |
+| A chat backend that was written from the TypeScript manual, behind a balancer, through 11 faults | Its 2,139 posts were stored once, and 24 watchers and a search index agreed with them. So it was with 13,734 posts and 83 truncations, once the client sent batches. |
 
 ## Runs that broke a promise
 
@@ -52,7 +53,18 @@ The guide counts this as time that cannot be measured, but the old leader had me
 | Seed 3008, the registry | 34 | Four answers took about 2.4 s. |
 | The first two floods at a peak | 31, 40 | The episode was wrong. It offered 100 MB/s without a pause until a disk was full, and then counted a time of faults as calm. It now rests while the cluster settles, and restarts that count at each fault. |
 | A flood of ids | 40 | At a load average of 170 a wave waited for a slow node, and 313,000 appends were refused. No answer was wrong. |
-FINAL
+| The first trial of the right to operate | 58, 160 | It asked for a field of heads that its branch lacked. The check was not changed, and passed on the merged code. |
+| Seed 3010, the feed and an upgrade | none | The feed held. The upgrade could not be played, since the patch that makes a next release no longer applied to the lent buffers. It is mended. |
+
+## The last check
+
+Seed 3100 ran for 15 minutes after the last change to the servers, at a load average of about 120, with `--rate 250 --hot-rate 300`. It dealt 14 chosen episodes of takeovers, storms, power cuts, old disks, tokens and upgrades, and made 192,000 attempts to append on its main cluster. Of the promises that it exercised, 69 held and three broke. No event was lost, changed or stored twice.
+
+- **34 and 101:** three HTTP reads were late or refused in the first seconds of an upgrade's second cluster. The crowd is the likely cause, but that is not proven.
+- **57:** running nodes ended 187 gRPC calls, all but one in the two episodes that cut nodes off. Most of those examined are the known issue. But **three subscriptions lost their connection 2.7 s after a cut had healed**, and one of them was being served. The cause is not known, and may lie in the check's driver, which discards a client after an error. One more ended in a rolling upgrade, and was not examined.
+
+The floods, the audit trail, the default factors and the episodes of overload were not in that deck, and no fault run was made. `flood_of_bytes`, `flood_of_ids`, `retries_of_events_that_have_gone`, `audit_through_faults` and `default_factors_through_faults` have each run only on a cluster of their own, and never within `bin/check-promises`.
+
 ## Changes to the check
 
 It has seven more promises and seven more episodes. Its power cuts now tear sectors, and its clients use batches, last events, truncations and `PATCH` through any node. Its waves leave the default factors alone. `Flood.java` reported a truncation and a foreign event that were planted in its streams.
