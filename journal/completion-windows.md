@@ -55,5 +55,5 @@ This is `bench repair --seconds 48`, with about 400,000 replicas on six survivor
 
 We had expected 80 s before. On this machine feedback already allowed twice the floor, so the floor only cuts off the slow runs. **The p99 of 50 ms was met in one run of three**, as it was before.
 
-**So a repair's time is its deadline, and not a limit of throughput.** That is why 400,000 replicas took 33 to 36 s. [At full size](where-the-time-goes.md), 163,000 took 46 s for the same reason, since senders on slow machines ended 3 to 8 s after the deadline. It is now 34 s.
+**So a repair's time is its deadline, and not a limit of throughput.** That is why 400,000 replicas took 33 to 36 s. [At full size](where-the-time-goes.md), 163,000 took 46 s for the same reason, since senders on slow machines ended 3 to 8 s after the deadline. It is now 34 s, which has not been timed on real processes.
 The real limit is the 3,300 starts a second that take a loop's whole core. A sender of one loop with over 130,000 streams misses 45 s at any deadline.

@@ -40,7 +40,10 @@ These are simulated seconds, of seeds 1 and 2. Three nodes move 30,000 streams o
 **The target was at most a quarter longer.** Short stops cost 19 and 22%. Long ones cost 17% in one seed and 45% in the other, which misses it. The backlog was chosen on these same two seeds.
 Before nodes were demoted, we judged a target by its jitter against the sender's. That gained nothing with short stops (21.25 and 20.25, against 19.0 and 20.5), probably because the slow nodes then led busy streams and strained the others.
 
-Work takes no time in the simulator, so this shows the pacing and not the processors. It was not measured on real processes.
+Work takes no time in the simulator, so this shows the pacing and not the processors.
+
+On real processes, `bench onto --streams 40000 --seconds 58` took 43.6 s with stops of 8 ms, and 34.8 s with `--stopped 0`. **That is 25.4% longer, which just misses the target.** It is one pair of runs, side by side on 8 cores each, with 0.4% stolen and a lag p99 of 10 ms. The append p99 was 129 and 108 ms.
+The stopped nodes got a third of the replicas, so they were never passed over. Stops of 1 s were not timed.
 
 ## A client's pings
 

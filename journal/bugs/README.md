@@ -515,3 +515,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Replaced nodes piled their streams on one new node](replaced-nodes-pile-on-one.md)
 - [A promotion raced the abort of a move to a slow disk](promotion-races-the-abort.md)
 - [A slow leader that no member relieved](slow-leader-that-nobody-relieves.md)
+- [Sending the view to 5,000 nodes kept them down](views-for-5000-nodes.md)
