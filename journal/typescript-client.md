@@ -33,7 +33,7 @@ The answer is one line for each append, sent when that has ended. One JSON answe
 
 ## Checks
 
-`TypeScriptFaultTest` kills, freezes and stops each of four nodes in a seeded order, under two clients that follow 2,000 streams each, write, erase, truncate and work in a group. One client goes through a balancer that picks nodes at random and cuts answers short. The seed fixes the faults and the choices, but not the timing. Seeds 1 and 2 pass, with 12,000 and 19,000 events, and 694 and 240 outcomes that were unknown.
+`TypeScriptFaultTest` kills, freezes and stops each of four nodes in a seeded order, under two clients that follow 2,000 streams each, write, erase, truncate and work in a group. One client goes through a balancer that picks nodes at random and cuts answers short. The seed fixes the faults and the choices, but not the timing. Seeds 1 to 3 pass, with 12,000 to 20,000 events and 240 to 700 unknown outcomes each. With a bug planted, so that a broken connection leaves no doubt, seed 1 fails with "an append that failed is not stored". It has not been run on starved cores, or with network partitions.
 
 ## Wrong guesses
 
