@@ -56,3 +56,41 @@ The streams that stopped nearly all had one node in common. It had been given ot
 ## The second run
 
 **The question.** Do the mended demotion, the yielding of slow leaders, the even pace and the registry's cache end the failure and shorten the waves, at the size that showed those faults?
+
+The same workload ran at `dad6eb67`, with phases of 60, 30, 170, 25, 200 and 115 s. The registry's three machines had eight cores this time, so **the run does not show what its cache gained**. The hosts were as bad as before: they stole 11 to 16% from the median machine, and 60 to 68% from the worst.
+We started `wave start --all` at second 293 and cancelled it at 466, and one of the new nodes lost its power at 484. [The summary](runs/machines/15-full-size-mended.txt) and [the plots](runs/machines/15-full-size-mended.html) have the rest.
+
+**Every check held**, over 162 million events that were read back and 6 million tails.
+
+| | no wave | the 5 million | the start of the other 33 million | the repair |
+|---|---|---|---|---|
+| **s that it took**; in the first run | | **202**; over 210 | not ended | **44**; 46, and 87 for one stream |
+| **s that the disks need** | | **17** | | **1** |
+| s that were measured | 30 | 202 | 173 | 52 |
+| moves; GB copied | | 4,999,998; 96 | 2,537,866; 376 | 180,260; 2 |
+| s until half of those moves were made; 90%; 99% | | 75; 123; 167 | 129; 166; 173 | 14; 25; 37 |
+| s until half of the senders had ended; 90%; the last | | 142; 174; 202 | none had | 27; 43; 44 |
+| % of a node's machine: user code; kernel; stolen; idle | 9; 25; 16; 50 | 14; 29; 17; 40 | 15; 32; 15; 38 | 12; 30; 14; 43 |
+| % of the time that its disk was busy | 24 | 27 | 28 | 25 |
+| % of the busiest registry member's machine | 31 | 47 | 26 | 20 |
+| % of a sender's time held by its own pace; its targets; the registry | | **73**; 16; 4 | **74**; 16; 0 | 57; 7; 4 |
+| mean ms of a move at the registry; copying; under both quorums | | 82; 110; 35 | 62; 920; 31 | 100; 173; 61 |
+| handovers; redirects, each second | 0; 3,200 | 6,900; 7,000 | 1,400; 8,800 | 4,400; 20,200 |
+| append p50; p99, in ms | 18; 528 | 22; 594 | 21; 514 | 15; 338 |
+| a bare round trip's p50; p99 | 5.1; 169 | 5.8; 186 | 5.2; 165 | 4.6; 130 |
+| failed appends | 0 | 13,335 | 7,585 | 25,588 |
+| the latest runner's lag p99 | 498 | 725 | 438 | 200 |
+
+The last four rows of the last two columns are of the whole phases, of 200 and 115 s.
+
+**The answer is partly.** No stream stopped. Demotion held 54 nodes at most, while the cluster was cold, and 9 to 21 from the middle of the first wave on, against 123. The registry no longer held the senders. The wave's p99 was an eighth above that before it, and three times that of a bare round trip, so the hosts set it.
+
+**The waves are still twelve times their limit, and the senders' own pace is now nearly all of that.** Half of the senders had ended after 142 s. The last had lost half of its time to its host, and made half of its moves after that. The second wave begins with its busy streams, which are long, so its first three minutes do not predict its end. They copied the same 376 GB as in the first run.
+
+**What still failed.**
+
+- **Appends at factor 1** on machines that lost two thirds of their time. Of the refusals that the runners listed, 150 of 174 named one such node.
+- **25,588 appends of one hot stream at factor 3**, in the run's last 15 s. The machine on which it had begun lost over 60% then, and that node's appends fell by about the stream's rate at that moment. So it probably still led the stream. We did not trace why no member relieved it sooner. No other append failed after the loss of power.
+- **30 million deliveries came over 30 s late**, twice as many as in the first run. All but 452 were of three hot streams, whose runners lost 61, 51 and 27% of their time. The first runner's main thread was using a whole core when we looked. A node's share in this was not ruled out.
+
+**What to try next.** The pace is a choice between the wave's length and the p99, and on these hosts its feedback mostly hears the hosts. A sender could compare turns with and without copying, and slow down only for the difference. Until then `--finish-in` is the way to a shorter wave.
