@@ -51,6 +51,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [How long to wait to fill a batch](filling-a-batch.md)
 - [Fewer packets and flushes, and what they cost in latency](packets-and-flushes.md)
 - [Deliveries leave in rounds, in a loop's spare time](deliveries-in-rounds.md)
+- [Loops that waited for each other's core](loops-on-one-core.md)
 - [Which thread goes first](thread-priorities.md)
 - [Seeing where an append waits](where-an-append-waits.md)
 - [Warming up for a wave](warming-up.md)

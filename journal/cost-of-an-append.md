@@ -62,10 +62,11 @@ Each of three nodes ran another variant at the same moment, with the busiest str
 | change | the loop's time |
 |---|---|
 | Frames and journal batches are lent and used again (`ByteView`). They were a fifth of all allocation. | No change: 9.2 µs a node before and after, with three loops at 220,000 appends a second. |
-| The streams of all of a turn's frames are fetched together, with the place where a row's events will go. A busy leader's followers share one copy of its new events, one callback takes note of their flush, and its buffer does not double its way up after each seal. | 4% less, in every window. These were timed together. |
+| The streams of all of a turn's frames are fetched together, with the place where a row's events will go. A busy leader's followers share one copy of its new events, one callback takes note of their flush, and its buffer does not double its way up after each seal. | 4% less with three loops, in every window. With one full loop, four windows of five showed no change. These were timed together. |
 | [The place of an append's id is fetched too](variants/prefetched-ids.patch). | Under 2% less on a full loop, and nothing on three loops. It was taken out. |
 | The compiled code lies in huge pages. | No change. |
 
+A node's allocation for an append fell from 3.4 KB to 2.5 with the first, and to 2.0 with both, in one sample of 3 s.
 Under Hearthline's load, none of them changed a loop's time by more than 1%. Events are still copied once out of a frame, since they outlive it.
 
 **Wrong guess**, for the second time: that the copies were a cost worth having. A copy of bytes that are in the cache is nearly free.

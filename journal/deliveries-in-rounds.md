@@ -42,4 +42,4 @@ Variants took turns of 0.3 s in random order within one run, 26 times each. Eigh
 So the gain is in the order of the work, and not in its amount. A loop that is free sooner takes more turns, and uses what it has saved. The price is a millisecond for the median delivery.
 
 With the few tails of `bench`, and nothing stolen, rounds changed nothing: the append p50 was 1.33 and 1.35, and the p99 3.6 and 3.8.
-Three runs on cores that were shared with other work could not tell the variants apart.
+On 16 cores of a busy machine, two runs could not tell the variants apart. In a third, rounds took the calm p50 from 2.43 to 2.21 and the p99 from 12.7 to 10.4, and changed neither in a wave that overloaded it.

@@ -77,7 +77,8 @@ We found none that is large. In `bench`'s load a loop's time is 27% `send`, 18% 
 
 - **Bare acknowledgements between nodes** are still about a fifth of their packets. By our reading of Linux, it acknowledges at once when a read empties a socket that has had two small segments since it last sent, whatever `TCP_QUICKACK` says. Leaving a byte unread would avoid that. It was not built: it needs our own reading in place of Netty's, and with packets of 1,500 bytes most of those acknowledgements would be due anyway.
 - **Asking two witnesses, or one follower**, would save up to a third of the frames, but gives up the quicker answer. It was not tried again.
-- **Pinning each loop to a core** saved 4% of its time on a calm machine, and changed no latency. In a run with 16% stolen it took the usual p99 from 12 ms to 5. That was one run, and was not followed up.
+- **[Cores of their own for the loops](loops-on-one-core.md)** help only where nodes share a machine.
+- **[Flushes 1 ms apart while they run back to back](variants/crowded-flushes.patch)** are the cheapest trade, and never slow a lone writer. On 16 shared cores they saved 9% of the loop and the journal under `bench`'s load, and 4% under Hearthline's. The median rose by 0.2 and 0.45 ms, and the p99 went from 5.5 to 5.0 and from 10.4 to 11.8. They were left out, since the main job is judged by its latency.
 - **[Deliveries in rounds](deliveries-in-rounds.md)** help the appends, and save no processor time.
 
 So the aims remain a trade. These settings took turns of 0.3 s, 16 times each, under `bench`'s load at factor 3 on eight nodes. Nothing was stolen, and the load's lag p99 was at most 1.3 ms. The p99 is the median of those turns'.
