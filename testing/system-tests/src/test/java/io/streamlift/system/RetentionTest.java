@@ -88,7 +88,7 @@ class RetentionTest {
         assertThat(cluster.cli("stream keep room --max-count 4 --max-age 90d")
                         .succeeded()
                         .out())
-                .contains("has events 2 to 5", "the last 4 for 2160 h");
+                .contains("has events 2 to 5", "the last 4 for 90 days");
         cluster.cli("stream truncate room --before 7").failedSaying("ends at 6");
         cluster.cli("stream truncate room --before 4 --expect 5").failedSaying("next position is 6");
         cluster.cli("stream truncate room --before 4 --expect 6").succeeded();
