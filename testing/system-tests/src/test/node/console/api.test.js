@@ -70,6 +70,9 @@ test("many streams", async () => {
   await call("POST /v1/streams/{name}/events", { subject: "many/1", body: { events: [{ data: 1 }] } });
   await call("GET /v1/streams/{name}/events", { subject: "many/1", query: { from_time: "2024-05-01T11:30:00+02:00" } });
   await call("POST /v1/heads", { body: { streams: ["many/1", "many/2"] } });
+  const appends = [{ stream: "many/3", expected_position: 0, events: [{ data: 1 }] }];
+  const { index, next_position } = JSON.parse(await call("POST /v1/batch", { body: { appends } }));
+  assert.deepEqual({ index, next_position }, { index: 0, next_position: 1 });
 
   const opening = { add: [{ stream: "many/1", from: 0 }] };
   assert.equal(misfit(operationOf("POST", "/v1/tails").requestBody.content["application/json"].schema, opening), null);
@@ -191,6 +194,7 @@ test("waves, and the streams that they have yet to move", async () => {
 });
 
 test("the cluster, and the node's own pages", async () => {
+  await call("GET /readyz/fail-open");
   for (const path of ["/v1/cluster", "/healthz", "/readyz", "/metrics", "/metrics/cluster", "/", "/openapi.yaml"])
     await call(`GET ${path}`);
   await call("GET /console/{file}", { subject: "app.js" });
