@@ -78,7 +78,7 @@ The next step is to trace the stalls with the probes, or to halve the range of c
 ## The second round
 
 The probes now also take a stalled thread's stack, in the nodes and in the load generator. A p99 is kept if under 30 ms in every 3 s of appends are over the limit, so we counted that *excess* for each 3 s. After a wave it is 6 to 9.
-There were 18 runs on the quiet machine, one for each variant. The host stole much in seven of them, which are left out. Twelve had four tenths of the streams and a wave of about 42 s. Six had all the streams, and only the wave's first 37 s.
+There were 18 runs on the quiet machine, one for each variant. The host stole much in seven of them, and we quote no latency from those. Twelve had four tenths of the streams and a wave of about 42 s. Six had all the streams, and only the wave's first 37 s.
 
 ### The stalls
 
@@ -105,12 +105,20 @@ So an even pace still moves few streams in its first 25 s, and copies 100 MB/s t
 ### The first fifth
 
 The two hot streams take 85% of the appends to the wave's streams, so nine tenths within a fifth means both of them within 22 s. One has about 310 MB and goes to three new nodes. With 2 s to begin and 3 to store and promote, its node must send 55 MB/s, and 6 more for what is appended meanwhile.
-Neither a disk nor a link limits that. But it takes a tenth of a loop that is 80% busy already. Busy streams of over 16 MiB now get eight ninths of a shard's budget, and up to 64 MiB/s. In two runs the one that changes its leader did so after 26 and 25 s, where it took 64 to 71.
+Neither a disk nor a link limits that. But it takes a tenth of a loop that is 80% busy already. Busy streams of over 16 MiB now get eight ninths of a shard's budget, and up to 64 MiB/s. In two disturbed runs the one that changes its leader did so after 26 and 25 s, where it took 64 to 71.
 
 ### The compiler
 
 The servers now run with `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`. An old node threw away compiled code 8 times in a wave, against about 210. At an even pace, the first 3 s had a p99 of 17 against 40, and the wave 11 against 15, in one run each.
 The loops used 3 to 10% more at Hearthline's load. Three nodes at 150,000 appends/s served 24,700 and 24,300 appends a CPU-second with the flags, and 25,600, 23,900 and 24,800 without, on a shared machine with up to 2.5% stolen. Their p99 was 19 and 27 against 9 to 16, so that deserves a quiet run.
+
+### In turn with the release again
+
+**Both targets are still missed.** In [three whole runs](../docs/performance.md#a-twentieth-of-hearthline) the p99 was 7.9, 7.7 and 10.0, against limits of 6.7, 7.2 and 7.2. The release had 27.3, 19.8 and 9.9, and the first of those lost 3% to the host.
+The stalls are gone: the slowest append took 55, and the p99.9 was 14 to 20. Nine tenths of the appends were at factor 3 after four tenths of the wave in two runs, and after six tenths in the third. The hot streams came later than the 22 s that their pace aims at. We suppose that feedback held them back.
+
+These runs hold all of that day's changes, the deliveries in rounds among them, so they do not show what the pace gains by itself. An append costs 11% more processor than in the release, where it was 7% before, and the compiler's flags are the likely cause of the rise.
+Two waves ended 18 s before their aim, and the one that did not had the lowest p99. So the next thing to try is that a node does not pass its aim under load. `bench` was not run with the new pace.
 
 ### What stands in the way
 
