@@ -516,3 +516,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A promotion raced the abort of a move to a slow disk](promotion-races-the-abort.md)
 - [A slow leader that no member relieved](slow-leader-that-nobody-relieves.md)
 - [Sending the view to 5,000 nodes kept them down](views-for-5000-nodes.md)
+- [Moves that could not advance filled a node's places](stuck-moves-fill-their-places.md)
