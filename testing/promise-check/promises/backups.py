@@ -36,12 +36,16 @@ async def loads_through_a_power_cut(o, promise, *command):
 
 @episode
 async def backups_in_a_storm(o):
+    await save_in_a_storm_and_restore(o, folder := f"{o.c.dir}/backups-{next(o.load.numbers)}")
+    shutil.rmtree(folder)
+
+
+async def save_in_a_storm_and_restore(o, folder, options=(), also=()):
     """Runs are killed, or meet dead nodes. The next one must make up for them. The streams move and are deleted from all the while."""
-    c, folder, going = o.c, f"{o.c.dir}/backups-{next(o.load.numbers)}", True
-    groups, spans = ("del", "wave0"), {}
+    c, going, groups, spans = o.c, True, ("del", "wave0"), {}
 
     def create(group, seconds):
-        return c.command("backup", "create", f"{folder}/{group}", "--prefix", f"{group}/", seconds=seconds)
+        return c.command("backup", "create", f"{folder}/{group}", *options, "--prefix", f"{group}/", seconds=seconds)
 
     async def keep_saving():
         while going:
@@ -56,16 +60,15 @@ async def backups_in_a_storm(o):
     for group in groups:
         began, (code, lines) = now(), await create(group, 120)
         spans[group] = began, now()
-        if not o.finding(87, code == 0, f"a backup of a healthy cluster exited with {code}: {lines[-3:]}"):
+        if not o.finding((87, *also), code == 0, f"a backup of a healthy cluster exited with {code}: {lines[-3:]}"):
             return
     async with o.aside() as new:
         for group in groups:
-            code, lines = await c.offline("backup", "verify", f"{folder}/{group}")
-            o.finding(89, code == 0, f"a backup that ended well does not verify: {lines[-300:]}")
-            await loads_through_a_power_cut(new, 90, "backup", "restore", f"{folder}/{group}", "--factor", o.random.choice((1, 3)))
+            code, lines = await c.offline("backup", "verify", f"{folder}/{group}", *options)
+            o.finding((89, *also), code == 0, f"a backup that ended well does not verify: {lines[-300:]}")
+            await loads_through_a_power_cut(new, (90, *also), "backup", "restore", f"{folder}/{group}", *options, "--factor", o.random.choice((1, 3)))
             for stream in [s for s in o.load.created if s.startswith(f"{group}/")]:
-                await read_as_saved(new.c, c, stream, (87, 88, 90), *spans[group])
-    shutil.rmtree(folder)
+                await read_as_saved(new.c, c, stream, (87, 88, 90, *also), *spans[group])
 
 
 @episode

@@ -34,10 +34,10 @@ async def recorded_aside(first, **shape):
 
 
 @contextlib.asynccontextmanager
-async def busy_aside(first, release=None):
+async def busy_aside(first, **shape):
     """The same, with three nodes and three members under the full load."""
     rates = first.load.rate, first.load.hot_rate
-    async with recorded_aside(first, nodes=3, members=3, release=release) as o:
+    async with recorded_aside(first, nodes=3, members=3, **shape) as o:
         load = o.load
         (load.rate, load.hot_rate), o.factors = rates, (1, 1, 3)
         await o.set_up()

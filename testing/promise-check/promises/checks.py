@@ -8,7 +8,7 @@ from waits import Circumstances, is_forced
 PROMPT = 3.0    # seconds that stand for "about a second at worst" (21, 28, 29, 44, 45)
 SLACK = 0.3     # added to each documented time, for the clients' own scheduling
 PLACE_IS_GONE = "nobody can tell whether"  # in the message of an "unknown" that no retry will change
-ALSO_JUDGES = {"api": 57, "set": 104, "batch": 164}  # an entry with such a field came over gRPC, from a set of tails, or in a batch
+ALSO_JUDGES = {"api": 57, "set": 104, "batch": 164, "typescript": 168}  # an entry with such a field came over gRPC, from a set of tails, in a batch, or through that client
 SIGNS_OF_LOSS = (1, 11, 14, 15, 16, 25, 26, 43)
 INFINITE = float("inf")
 FAILED = {"refused", "unknown", "deleted", "lost"}

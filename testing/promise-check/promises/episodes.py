@@ -195,7 +195,7 @@ class Operator:
             self.load.rate, self.load.hot_rate = rates
 
     @contextlib.asynccontextmanager
-    async def aside(self, nodes=3, members=1, secure=False, heap_mib=600, java_options="", release=None):
+    async def aside(self, nodes=3, members=1, secure=False, heap_mib=600, java_options="", release=None, clients=Load):
         """The operator of a second, small cluster, for what the first is too large for or would not survive."""
         self.serial += 1
         os.makedirs(directory := f"{self.c.dir}/{self.name}-{self.serial}")
@@ -209,7 +209,7 @@ class Operator:
                 await c.secure()
             try:
                 await c.up()
-                yield Operator(c, Load(c, self.random, 0, 0), self.random)
+                yield Operator(c, clients(c, self.random, 0, 0), self.random)
             finally:
                 await c.down()
                 c.file.close()

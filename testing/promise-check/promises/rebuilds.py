@@ -5,7 +5,7 @@ from busy import busy_aside, come_to_rest
 from cluster import now
 from episodes import episode
 
-PROMISE = 1
+PROMISE = 1, 165
 
 
 async def take_inventories(o, nodes):
@@ -39,6 +39,8 @@ async def lose_and_rebuild(o, how):
         node.reboot()
     await come_to_rest(o)
     files = (await gather(take_inventories(o, c.nodes), empty_registry(o)))[0]
+    code, text = await c.offline("registry", "rebuild", *files[:-1], "--registry", c.addresses(c.members))
+    o.finding(165, code == 1 and c.nodes[-1].name in text, f"a rebuild with no inventory of {c.nodes[-1]} exited with {code}: {text[-600:]}")
     code, text = await c.offline("registry", "rebuild", *files, *(["--export", export] if exported else []), "--registry", c.addresses(c.members))
     c.say(f"the rebuild after {how} exited with {code}: {text}", loud=True)
     return o.finding(PROMISE, code == 0, f"a rebuild from every node's directory exited with {code}: {text[-600:]}") and await o.settle()
@@ -49,6 +51,7 @@ async def rebuild_in_mid_wave(first, how):
         load = o.load
         if not await lose_and_rebuild(o, how):
             return
+        o.c.trial(165)
         for task in list(load.tasks):
             task.cancel()
         for driver in (load.java, load.kurrent):

@@ -2,7 +2,7 @@
 import re
 from asyncio import gather, sleep
 from checks import SLACK
-from cluster import now
+from cluster import SetUpFailed, now
 from episodes import carve_out, episode
 from load import path
 
@@ -108,3 +108,29 @@ async def maintenance_of_many(o):
     await o.settle()
     for node in nodes:
         await o.c.ask("DELETE", f"/v1/nodes/{node}/maintenance")
+
+
+@episode
+async def maintenance_holds_repair_off(o):
+    async with o.aside(nodes=4) as o:
+        c, stream = o.c, await o.own_stream(3, recorded=False)
+        node = (await o.quorum(stream))[0]
+
+        async def leads(wanted):
+            await o.post(stream, "x")
+            leader = await o.leader_of(stream)
+            return leader and (leader is node) == wanted
+
+        async def replaced():
+            return node not in await o.quorum(stream)
+        if not await c.until(lambda: leads(True), 40):
+            raise SetUpFailed("the first member does not lead")
+        await c.command("settings", "--grace-seconds", 3)
+        code, lines = await c.command("node", "maintenance", node, "--for", "10m")
+        o.finding(167, code == 0 and (await c.listed(node)).get("maintenance_seconds_left"), f"the maintenance of {node} is not shown: {lines}")
+        o.finding(167, await c.until(lambda: leads(False), 10), f"{node} is in maintenance, and led {stream} for 10 s more")
+        await node.stop()
+        o.finding(167, not await c.until(replaced, 14, 0.5), f"{node} is in maintenance, and repair replaced it")
+        o.finding(167, (await o.post(stream, "without it"))[0] == 200, f"{stream} takes no append while {node} is down for maintenance")
+        await c.command("node", "maintenance", node, "--end")
+        o.finding((32, 167), await c.until(replaced, 30, 0.5), f"30 s after the maintenance of {node} had ended, repair has not replaced it")
