@@ -577,7 +577,7 @@ class Stream:
                 return 0
             return sum(d["t"] == "change" and d["t0"] < e["t1"] and (d["r"] != "ok" or d["t1"] > sent[m]["t0"]) for d in self.limits)
         for e in answers:
-            m, promises = e.get("got", e.get("m")), (87, 90) if e["t"] == "saved" else (134, 25)
+            m, promises = e.get("got", e.get("m")), (134, 25) if e["t"] != "saved" else (169,) if e["via"] == "standby" else (87, 90)
             if "amount" not in e or e["r"] == "conflict":
                 self.hold(promises, e["rev"] + 1 >= revisions.before(e["t0"]) or (e["rev"] < 0 and doomed < e["t1"]), "metadata was shown from before a set that was known", e)
             if e["r"] == "ok" and e["rev"] >= 0:
@@ -594,7 +594,7 @@ class Stream:
     def check_copies(self):
         """A stream as a restored backup or an export has it. Its times are those of the command that saved it."""
         for e in self.copies:
-            promises, known, events = {"backup": (87, 88, 90), "export": (95,), "salvage": (93,)}[e["via"]], self.length.before(e["t0"]), e.get("ev", []) + e.get("unconfirmed", [])
+            promises, known, events = {"backup": (87, 88, 90), "export": (95,), "salvage": (93,), "standby": (169,)}[e["via"]], self.length.before(e["t0"]), e.get("ev", []) + e.get("unconfirmed", [])
             if e["r"] != "ok":
                 continue
             over = min((d["t1"] for d in self.for_good if d["r"] == "ok"), default=INFINITE)

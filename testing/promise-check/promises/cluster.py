@@ -338,8 +338,9 @@ class Cluster:
         """A cluster `beside` another uses that one's bridge, and has its findings recorded there."""
         self.dir, self.port, self.verbose, self.began = directory, port, verbose, now()
         self.complained, self.file = {}, open(f"{directory}/record.jsonl", "w")
-        self.members = [Server(self, f"r{i + 1}", (109 if beside else 10) + i) for i in range(members)]
-        self.nodes = [Server(self, f"n{i + 1}", (120 if beside else 21) + i) for i in range(nodes)]
+        first_address = 10 if not beside else 209 if beside.beside else 109
+        self.members = [Server(self, f"r{i + 1}", first_address + i) for i in range(members)]
+        self.nodes = [Server(self, f"n{i + 1}", first_address + 11 + i) for i in range(nodes)]
         self.servers, self.java_host = self.members + self.nodes, Host("java", 2)
         self.named = {server.name: server for server in self.servers}
         self.release, self.java_options = launcher(), f"-XX:-UsePerfData -Djava.io.tmpdir={directory}/disks"

@@ -2,7 +2,7 @@
 import asyncio, contextlib, shutil, subprocess
 from asyncio import gather, sleep
 from chaos import one_fault
-from cluster import HERE, SetUpFailed, find_java, launcher, now, sh
+from cluster import HERE, SetUpFailed, find_java, launcher, now, run, sh
 from episodes import episode
 from takeovers import counted
 
@@ -12,7 +12,7 @@ SECONDS = 90
 @contextlib.asynccontextmanager
 async def flooded(o, rate, mean_bytes, random_one_in=2):
     """Flood.java judges its own answers. Its streams are at factor 3, at factor 1, or in one wave after another. Yields the way to its input."""
-    c, flooding, counts, others = o.c, True, {}, []
+    c, flooding, counts, others, waving = o.c, True, {}, [], None
     o.ids, o.rules = {node: (await c.listed(node)).get("id") for node in c.nodes}, asyncio.Lock()
     flood = await asyncio.create_subprocess_exec(*c.java_host.enter, find_java(), "-Xmx1500m", *c.java_options.split(), "-cp", (await sh(launcher(), "classpath")).strip(),
                                                  f"{HERE}/Flood.java", c.addresses(c.nodes), *map(str, (rate, mean_bytes, random_one_in)),
@@ -53,6 +53,8 @@ async def flooded(o, rate, mean_bytes, random_one_in=2):
         (c.beside or c).record(t="tested", counts=counts)
         c.say("flood:", ", ".join(others), loud=True)
     finally:
+        if waving:
+            waving.cancel()  # or it would ask the next cluster at these addresses
         if flood.returncode is None:
             flood.kill()
 
@@ -67,10 +69,18 @@ async def power_cut(o, nodes):
         node.reboot()
 
 
+async def leave_room(node, mib):
+    """The mount is refused if the node has meanwhile written more than that, so it is tried again."""
+    async def shrunk():
+        return (await run("mount", "-o", f"remount,size={shutil.disk_usage(node.disk).used + (mib << 20)}", node.disk))[0] == 0
+    if not await node.cluster.until(shrunk, 5, 0):
+        raise SetUpFailed(f"the disk of {node} could not be made smaller")
+
+
 async def little_room(o, nodes):
     """Some disks are almost or wholly full, and one node is killed meanwhile."""
     for node in nodes:
-        await sh("mount", "-o", f"remount,size={shutil.disk_usage(node.disk).used + (o.random.choice((1, 16, 60, 120, 400)) << 20)}", node.disk)
+        await leave_room(node, o.random.choice((1, 16, 60, 120, 400)))
     await sleep(o.random.uniform(5, 12))
     for node in nodes:
         o.finding(68, node.running, f"{node} stopped on a disk that was almost full: {node.last_words()}")
