@@ -35,24 +35,8 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/../..</directory>
+      <directory>${project.build.directory}/files</directory>
       <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>LICENSE</include>
-        <include>deploy/**</include>
-        <include>docs/**</include>
-        <include>examples/**</include>
-        <include>typescript/*.json</include>
-        <include>typescript/.npmrc</include>
-        <include>typescript/README.md</include>
-        <include>typescript/src/**</include>
-        <include>workloads/**</include>
-      </includes>
-      <excludes>
-        <exclude>examples/**/node_modules/**</exclude>
-      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

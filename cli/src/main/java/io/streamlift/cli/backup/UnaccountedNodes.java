@@ -58,7 +58,7 @@ final class UnaccountedNodes {
                         ? ""
                         : "its directory is " + unidentified + ", which does not show its id, or ")
                 + (given.stream().allMatch(StoppedNode::isOfFirstRelease)
-                        ? "it had been retired: the first release noted no retirements"
+                        ? "it had been retired: release 0.1.0 noted no retirements"
                         : "it was retired too late for any running node to hear of it");
     }
 }

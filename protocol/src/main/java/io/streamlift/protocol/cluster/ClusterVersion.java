@@ -9,16 +9,16 @@ package io.streamlift.protocol.cluster;
  * of the new build then raises its version to {@link #CURRENT}.
  */
 public final class ClusterVersion {
-    /** The first release, fc342921. No later build serves it. */
+    /** That of the first release, 0.1.0. No later build serves it. */
     public static final int FIRST = 1;
 
-    /** The second release, 70ac8b2b. This build only replays its log. */
+    /** That of the second release, 0.2.0. This build only replays its log. */
     public static final int SECOND = 2;
 
-    /** The third release, 8f5231ee. */
+    /** That of the third release, 0.3.0. */
     public static final int THIRD = 3;
 
-    /** Holds every rule, message and format that differs from those of the third release. */
+    /** That of 0.4.0. It holds every rule, message and format that differs from those of the third release. */
     public static final int FOURTH = 4;
 
     /** The newest that this build knows. A new cluster begins with it. */

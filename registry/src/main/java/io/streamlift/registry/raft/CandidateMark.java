@@ -4,7 +4,7 @@ import io.streamlift.registry.wire.Call;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 
-/** A member of 8f5231ee helps no candidate to take office that lacks this mark. It can go once cluster version 3 is no longer served. */
+/** A member of 0.3.0 helps no candidate to take office that lacks this mark. It can go once cluster version 3 is no longer served. */
 final class CandidateMark {
     /** A field that Ratis's messages do not have. */
     private static final ByteString MARK =

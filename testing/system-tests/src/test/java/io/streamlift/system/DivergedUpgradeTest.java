@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows the steps in docs/operations/upgrades.md for a cluster that 70ac8b2b took over from fc342921. One member was down while two nodes
+ * Follows the steps in docs/operations/upgrades.md for a cluster that 0.2.0 took over from 0.1.0. One member was down while two nodes
  * restarted under the first, so it replayed those starts under the second, and diverged: it lacks the streams that one node has since made.
  */
 class DivergedUpgradeTest {

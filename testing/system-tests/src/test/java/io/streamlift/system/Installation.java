@@ -11,11 +11,14 @@ import java.util.concurrent.TimeUnit;
 record Installation(Path home) {
     private static final Path DIST = Path.of("../../tools/dist").toAbsolutePath();
 
+    /** The archive that Maven built, which has no Java. */
+    static final Path PLAIN_ARCHIVE =
+            DIST.resolve("target/streamlift-" + System.getProperty("streamlift.version") + ".tar.gz");
+
     static Installation in(Path home) throws IOException, InterruptedException {
         Installation installation = new Installation(home);
-        String plain = DIST + "/target/streamlift-" + System.getProperty("streamlift.version") + ".tar.gz";
         installation.bash("tar xzf \"$(JAVA_HOME='%s' '%s/add-runtime' '%s' .)\" --strip-components 1"
-                .formatted(System.getProperty("java.home"), DIST, plain));
+                .formatted(System.getProperty("java.home"), DIST, PLAIN_ARCHIVE));
         return installation;
     }
 

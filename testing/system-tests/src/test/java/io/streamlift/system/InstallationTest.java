@@ -27,4 +27,13 @@ class InstallationTest {
                         + " --streams 500 --nodes 3 --rate 100 --seconds 1 --dir ."))
                 .contains("java.home = " + home.toRealPath().resolve("runtime"), "passed true");
     }
+
+    @Test
+    void theDemoRunsFromAnArchiveAndLosesNothing(@TempDir Path home) throws Exception {
+        assertThat(
+                        Installation.in(home)
+                                .bash(
+                                        "cd / && \"$OLDPWD/bin/streamlift\" demo --streams 2000 --rate 200 --hot-rate 200 --seconds 2"))
+                .contains("console: http://127.0.0.1:", "deleted its disk", "events of 2,000 streams are still there");
+    }
 }

@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The links within the manual lead to files and headings that exist. */
 class LinksTest {
@@ -20,30 +21,37 @@ class LinksTest {
 
     @Test
     void everyLinkHasItsTarget() throws IOException {
+        try (Stream<Path> top = Files.list(ROOT);
+                Stream<Path> manual = Files.walk(ROOT.resolve("docs"))) {
+            assertNoDeadLink(ROOT, Stream.concat(top, manual));
+        }
+    }
+
+    @Test
+    void soHasEveryLinkInTheArchive(@TempDir Path home) throws Exception {
+        new Installation(home).bash("tar xzf '" + Installation.PLAIN_ARCHIVE + "' --strip-components 1");
+
+        try (Stream<Path> files = Files.walk(home)) {
+            assertNoDeadLink(home, files);
+        }
+    }
+
+    private static void assertNoDeadLink(Path root, Stream<Path> files) throws IOException {
         List<String> broken = new ArrayList<>();
         int checked = 0;
-        for (Path page : pages()) {
+        for (Path page : files.filter(path -> path.toString().endsWith(".md")).toList()) {
             Matcher link = RELATIVE_LINK.matcher(Files.readString(page));
             while (link.find()) {
                 checked++;
                 Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
                 String anchor = link.group(2);
                 if (!Files.exists(target) || (anchor != null && !anchors(target).contains(anchor))) {
-                    broken.add(ROOT.relativize(page) + ": " + link.group());
+                    broken.add(root.relativize(page) + ": " + link.group());
                 }
             }
         }
         assertThat(checked).isGreaterThan(100);
         assertThat(broken).isEmpty();
-    }
-
-    private static List<Path> pages() throws IOException {
-        try (Stream<Path> top = Files.list(ROOT);
-                Stream<Path> manual = Files.walk(ROOT.resolve("docs"))) {
-            return Stream.concat(top, manual)
-                    .filter(path -> path.toString().endsWith(".md"))
-                    .toList();
-        }
     }
 
     private static List<String> anchors(Path page) throws IOException {

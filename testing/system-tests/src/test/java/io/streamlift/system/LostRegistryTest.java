@@ -271,7 +271,7 @@ class LostRegistryTest {
         Cli salvage = Cli.run("backup salvage %s %2$s/node-1/data %2$s/node-2/data %2$s/node-3/data %2$s/node-4/data"
                 .formatted(dir.resolve("all"), old));
 
-        salvage.failedSaying("the first release noted no retirements");
+        salvage.failedSaying("release 0.1.0 noted no retirements");
         assertThat(salvage.err()).containsOnlyOnce("the node with id");
     }
 

@@ -43,8 +43,7 @@ class ReadmeTest {
                 .matcher(blocks("sh"))
                 .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) - README_BASE_PORT + base))
                 .replace("/tmp/c", cluster.toString());
-        String unpack = "tar xzf '" + ROOT + "/tools/dist/target/streamlift-" + System.getProperty("streamlift.version")
-                + ".tar.gz' --strip-components 1\n";
+        String unpack = "tar xzf '" + Installation.PLAIN_ARCHIVE + "' --strip-components 1\n";
         try {
             String output = bash(unpack + commands.replaceAll("(?m)^" + EXPECTED + ".*", "echo; echo '<next>'"));
 

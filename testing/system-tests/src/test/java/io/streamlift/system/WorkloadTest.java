@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The workload runner, the benchmark and the demo, on real processes at a small size. */
+/** The workload runner and the benchmark, on real processes at a small size. */
 class WorkloadTest {
     /** Takes the factor, the actions and the faults. */
     private static final String SMALL = """
@@ -144,12 +144,6 @@ class WorkloadTest {
             streamlift(0, "workload run " + lenient + late + Instant.now().minusSeconds(1));
         }
         assertThat(json("r.json").at("/phases/warmup/appends").asLong()).isGreaterThan(24 * 180);
-    }
-
-    @Test
-    void theDemoLosesNothing() {
-        assertThat(streamlift(0, "demo --streams 2000 --rate 200 --hot-rate 200 --seconds 2"))
-                .contains("console: http://127.0.0.1:", "deleted its disk", "events of 2,000 streams are still there");
     }
 
     @Test
