@@ -68,7 +68,7 @@ public final class Backup {
                 directory.begin(part, new Source(await(client.view()).cluster(), prefix), full)) {
             EarlierStreams earlier = writer.earlierStreams();
             AtomicInteger segments = new AtomicInteger();
-            try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
+            Workers.run(SEGMENTS_AT_ONCE, workers -> {
                 Listing.under(client, prefix)
                         .filter(listed -> part.holds(listed.stream()))
                         .gather(Gatherers.windowFixed(AdminRequest.ListByPrefix.MAX_LIMIT))
@@ -78,7 +78,7 @@ public final class Backup {
                             int number = segments.getAndIncrement();
                             workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
                         });
-            }
+            });
             // Last, so that it knows of as many revocations as it can.
             writer.setSettings(SettingsBackup.read(client.admin(), prefix, writer.earlierSettings(), progress));
             Generation written = writer.finish(begunMillis, false, List.of());
@@ -126,9 +126,9 @@ public final class Backup {
 
     private void save(List<StreamBackup> streams, SegmentWriter segment) {
         ClusterView view = await(client.view());
-        try (Workers workers = new Workers(STREAMS_AT_ONCE_IN_SEGMENT)) {
+        Workers.run(STREAMS_AT_ONCE_IN_SEGMENT, workers -> {
             streams.forEach(stream -> workers.start(() -> save(stream, segment, view)));
-        }
+        });
     }
 
     private void save(StreamBackup stream, SegmentWriter segment, ClusterView view) {

@@ -161,14 +161,14 @@ public final class Import {
     }
 
     private void sendBatch() {
-        try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
+        Workers.run(STREAMS_AT_ONCE, workers -> {
             batch.stream()
                     .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                     .forEach(some -> {
                         create(some.stream().filter(pending -> !pending.created).toList());
                         some.forEach(pending -> workers.start(() -> send(pending)));
                     });
-        }
+        });
         batch.clear();
         batchBytes = 0;
     }

@@ -106,7 +106,7 @@ public final class Restore {
         Predicate<StreamName> isUnsaved = generation.listsInTurn().negate();
         cutEmptyStreams(generation.part(), listed -> isUnsaved.test(listed.stream()));
 
-        try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
+        Workers.run(STREAMS_AT_ONCE, workers -> {
             generation.forEachSegment(
                     progress::failed,
                     segment -> segment.stream()
@@ -116,7 +116,7 @@ public final class Restore {
                             .flatMap(Optional::stream)
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                             .forEach(batch -> start(events, batch, originOf(isFinal), workers)));
-        }
+        });
         // Last, or a tail that waits within the saved events of its stream would be told "lost".
         Predicate<StreamName> isSaved = generation.listsInTurn();
         cutEmptyStreams(
@@ -188,13 +188,14 @@ public final class Restore {
         if (markedPrefix == null) {
             return;
         }
-        try (Workers workers = new Workers(STREAMS_AT_ONCE)) {
-            Listing.under(client, markedPrefix)
+        String prefix = markedPrefix;
+        Workers.run(STREAMS_AT_ONCE, workers -> {
+            Listing.under(client, prefix)
                     .filter(listed -> part.holds(listed.stream())
                             && wanted.test(listed)
                             && !listed.record().retention().deleted())
                     .forEach(listed -> workers.start(() -> cutIfEmpty(listed)));
-        }
+        });
     }
 
     private void cutIfEmpty(StreamEntry listed) {

@@ -15,14 +15,14 @@ public final class Verification {
     public static int run(Generation generation, Progress progress) {
         AtomicInteger oldestNeeded = new AtomicInteger(generation.number());
         SavedEvents events = new SavedEvents(generation);
-        try (Workers workers = new Workers(2 * Runtime.getRuntime().availableProcessors())) {
+        Workers.run(2 * Runtime.getRuntime().availableProcessors(), workers -> {
             generation.forEachSegment(progress::failed, segment -> {
                 for (SavedStream saved : segment) {
                     saved.extents().forEach(extent -> oldestNeeded.accumulateAndGet(extent.generation(), Math::min));
                     workers.start(() -> verify(events, saved, progress));
                 }
             });
-        }
+        });
         return oldestNeeded.get();
     }
 

@@ -64,7 +64,7 @@ final class OfflineBackup {
     void writeTo(GenerationWriter writer) {
         hearWitnesses();
         AtomicInteger segments = new AtomicInteger();
-        try (Workers workers = new Workers(SEGMENTS_AT_ONCE)) {
+        Workers.run(SEGMENTS_AT_ONCE, workers -> {
             Stream.iterate(next(), Optional::isPresent, _ -> next())
                     .map(Optional::orElseThrow)
                     .filter(found -> !FeedSetting.isMadeByAFeed(found.stream()))
@@ -73,7 +73,7 @@ final class OfflineBackup {
                         int number = segments.getAndIncrement();
                         workers.start(() -> writer.writeSegment(number, segment -> save(streams, segment)));
                     });
-        }
+        });
         new UnaccountedNodes(nodes).reportTo(gaps, highestListed.get());
     }
 
@@ -114,7 +114,7 @@ final class OfflineBackup {
     }
 
     private void save(List<Found> streams, SegmentWriter segment) {
-        try (Workers workers = new Workers(STREAMS_AT_ONCE_IN_SEGMENT)) {
+        Workers.run(STREAMS_AT_ONCE_IN_SEGMENT, workers -> {
             for (Found found : streams) {
                 workers.start(() -> {
                     SavedStream saved = save(found, segment);
@@ -126,7 +126,7 @@ final class OfflineBackup {
                     }
                 });
             }
-        }
+        });
     }
 
     private SavedStream save(Found found, SegmentWriter segment) {
