@@ -158,6 +158,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Past runs
 
 - [Performance at 70ac8b2b](runs/performance-at-70ac8b2b.md)
+- [The performance page during the work on 0.4.0](runs/performance-before-0.4.0.md)
 - [The first runs on separate machines](runs/machines.md)
 - [Fault runs](runs/fault-runs.md)
 
