@@ -62,7 +62,7 @@ followed the stolen time more than the backup. It was not repeated with the new 
 
 ## On 32 cores
 
-`bin/time-backup 0.05 40` ran once, and was ended during the restore for lack of time. [The manual](../docs/operations/backup.md#speed) has the rates. The restore held 146 to 152 MiB/s throughout, and was not profiled.
+`bin/time-backup 0.05 40` ran once, and was ended during the restore for lack of time. [The manual](../docs/performance.md#not-measured-since-an-earlier-release) has the rates. The restore held 146 to 152 MiB/s throughout, and was not profiled.
 The run settles nothing about pacing, since the host stole too much. Why appends were so slow with no backup is not known. The load began 15 s after 14 GiB had been preloaded, with a warm-up of 20 s, so compaction and cold code are suspects.
 
 | phase | append p99, p99.9, slowest (ms) | the load generator's lag p99 (ms) | stolen |
