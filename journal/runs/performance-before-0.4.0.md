@@ -242,3 +242,8 @@ Other pages have the figures for a [node with much history](../../docs/operation
 `workloads/short-streams.json` moved **18,909 streams a second** at a p99 of **537**, against 50,000 at 20. Its nodes' one disk stalled, before the wave too. Nothing was stolen, and the lag p99 was 2.6.
 In [three shortened runs](../baseline.md) of `bench one-core`, the busiest node used **69 to 71%** of its core at a p99 of **30 to 59**, against 50% at 15. Nothing was stolen.
 A long run at half the ceiling has not been measured.
+
+## From other pages
+
+The sizing guide also gave the append p99 inside the median and the worst node of the run at full size, in ms: 14 and 1,096 at factor 1, 15 and 1,315 in the wave of 5 million, 19 and 160 in that of the other 33 million, and 11 and 169 at factor 3.
+With a million streams, an inventory took 29 MB and the registry's export 28 MB. A revocation ended a Java tail after 48 to 654 ms. With a hundred events in each stream, a worker of the feed caught up at 170,000 to 380,000 events a second from Java, and 140,000 to 200,000 over HTTP.
