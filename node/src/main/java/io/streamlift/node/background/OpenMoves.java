@@ -6,6 +6,7 @@ import io.streamlift.node.background.MoveTask.Route;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Sealer;
 import io.streamlift.protocol.budget.CompletionWindow;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
@@ -34,6 +35,9 @@ final class OpenMoves {
 
     /** Any move gives up its place in the end, since a few that can never finish must not close their route. */
     private static final long PLACE_MILLIS = 60_000;
+
+    /** A starved member misses its pings for less than this. */
+    private static final long ABSENT_MILLIS = 3_000;
 
     private static final class Open {
         final MoveTask task;
@@ -161,7 +165,7 @@ final class OpenMoves {
         long now = shard.nowMillis();
         while (!moves.isEmpty() && now - moves.firstEntry().getValue().reviewedMillis > PASS_MILLIS) {
             Open move = moves.firstEntry().getValue();
-            if (now - move.sinceMillis < PLACE_MILLIS && isShort(move.task)) {
+            if (now - move.sinceMillis < PLACE_MILLIS && isShort(move.task) && hasMajority(move.task)) {
                 move.reviewedMillis = now;
                 moves.putLast(move.task.item().stream(), move);
                 move.releasePass();
@@ -172,6 +176,14 @@ final class OpenMoves {
             }
         }
         windows.entrySet().removeIf(route -> route.getValue().open() == 0 && !awaited.test(route.getKey()));
+    }
+
+    /** A move that lacks one can neither advance nor abort, and costs the node nothing while it waits. */
+    private boolean hasMajority(MoveTask task) {
+        StreamRecord record = task.item().record();
+        return !shard.membership.view().needsRecovery(record)
+                && record.quorum()
+                        .majority(node -> shard.peers.isAlive(node) || shard.peers.isLatelyLost(node, ABSENT_MILLIS));
     }
 
     /** A plan that is still with the registry has no replica in memory yet. */

@@ -72,6 +72,7 @@ public final class SimNode implements CopyHolder {
     private final SimSavedCopies savedCopies;
     private @Nullable Life life;
     private boolean powered = true;
+    private int copiedInHeal = -1;
     private boolean wanted;
     private int id;
 
@@ -237,7 +238,13 @@ public final class SimNode implements CopyHolder {
     /** Copies the disk as a power cut would leave it at this moment. */
     public Backup backUp() {
         world.note(this, "has its disk copied");
+        copiedInHeal = cluster.heals();
         return disk.backUp();
+    }
+
+    /** Whether its disk has been copied since the cluster was last healed, and that copy may yet be put back. */
+    public boolean awaitsItsCopy() {
+        return copiedInHeal == cluster.heals();
     }
 
     /** Adds a machine, not yet started, that has a snapshot of this one's disk and will run under its node's name. */
@@ -257,6 +264,7 @@ public final class SimNode implements CopyHolder {
     public void restore(Backup backup) {
         crash();
         world.note(this, "gets its old disk back");
+        copiedInHeal = -1;
         cluster.excuses().diskRestored(id);
         cluster.excuses().harm(this, false, () -> disk.replaceWith(backup.image.copy()));
     }

@@ -74,7 +74,9 @@ final class RegistryLoss {
 
     private void loseAndRebuild(Runnable harm) {
         for (SimNode node : cluster.nodes()) {
-            if (dice.chance(0.5)) {
+            // A power cut could take a write that the copy has. That would then be no old disk, but one beyond its
+            // inventory.
+            if (dice.chance(0.5) && !node.awaitsItsCopy()) {
                 node.crash();
             } else {
                 node.killProcess();

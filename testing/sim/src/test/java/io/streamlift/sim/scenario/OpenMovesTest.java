@@ -4,11 +4,16 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
+import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenMovesTest {
     private static final int SHARE = 12;
@@ -33,5 +38,41 @@ class OpenMovesTest {
         }
 
         assertThat(mostOpen).isBetween(2L * SHARE, 4L * SHARE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesThatHaveLostTheirMajorityLeaveTheirPlacesToOthers(boolean retired) {
+        List<SimStream> stuck = streamsOn(2, "a", "b");
+        List<SimStream> sound = streamsOn(2, "a", "c");
+        cluster.registry().shareOpenMoves(2);
+        cluster.runFor(ofSeconds(2));
+        cluster.registry().onAsked(change -> {
+            if (change instanceof RecordChange.Plan && cluster.node("b").isRunning()) {
+                cluster.node("b").pause();
+            }
+        });
+        stuck.forEach(stream -> stream.moveTo("a"));
+        cluster.runUntil(() -> stuck.stream().anyMatch(SimStream::isMoving));
+        cluster.node("b").crash();
+        if (retired) {
+            cluster.node("b").retire();
+        }
+
+        sound.forEach(stream -> stream.moveTo("a"));
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(sound).allMatch(stream -> stream.isSettledOn("a"));
+    }
+
+    private List<SimStream> streamsOn(int count, String... nodes) {
+        List<SimStream> streams = IntStream.range(0, count)
+                .mapToObj(_ -> cluster.createStreamOn(nodes[0]))
+                .toList();
+        for (SimStream stream : streams) {
+            stream.appendAndAwaitAck("first");
+            stream.moveAndAwaitSettled(nodes);
+        }
+        return streams;
     }
 }
