@@ -1,6 +1,7 @@
 package io.streamlift.node.replication;
 
 import io.streamlift.node.dedup.EarlyIds;
+import io.streamlift.node.log.Births;
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.SliceNotes;
@@ -41,6 +42,7 @@ public final class EntryFollower {
         }
         if (!sheds(entry, shard.disk.isBehind())) {
             rows.write(row, entry.stream(), entry.events(), entry.committed());
+            noteIfLate(leader, entry);
             shard.stats.add(Stat.ENTRIES_ON_ROWS, Math.min(1, entry.events().count()));
             answer(leader, flown, rows.lastBatch(row));
         }
@@ -63,10 +65,18 @@ public final class EntryFollower {
         if (!sheds(entry, shard.disk.isBehind(replica))) {
             shard.replicas.expire(replica, entry.expiredBelow());
             shard.replicas.accept(replica, slice, SliceNotes.NONE);
+            noteIfLate(leader, entry);
             answer(leader, flown, replica.lastBatch());
             EarlyIds.followed(shard.dedup, replica, slice);
         }
         return true;
+    }
+
+    private void noteIfLate(Sender leader, Entry stored) {
+        if (shard.replicas.lateArrivals.isLate(leader)) {
+            shard.replicas.lateArrivals.note(
+                    leader, stored.stream(), stored.group().record(), stored.slice(), Births.NONE);
+        }
     }
 
     /** Events for which there is no room are as good as lost. The leader finds out, and sends them again. */

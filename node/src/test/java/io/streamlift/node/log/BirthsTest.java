@@ -103,6 +103,39 @@ class BirthsTest {
         requireLateByAtMost(5);
     }
 
+    @Test
+    void agingSomeEventsMakesNoneOlderThanItIsKnownToBe() {
+        long stamp = DAY;
+        for (long now = 1_000_000; log.size() < 2_000; now += random.nextInt(2_000)) {
+            int first = log.size();
+            for (int i = random.nextInt(4); i >= 0; i--) {
+                stamp += random.nextInt(20) == 0 ? random.nextLong(-DAY, DAY) / 100 : random.nextInt(2_000);
+                store(stamp, now, 1);
+            }
+            int from = random.nextInt(Math.max(0, first - 10), log.size());
+            int to = random.nextInt(from, log.size()) + 1;
+            long offset = log.get(from).birthMillis - log.get(from).stampMillis - random.nextInt(3_000);
+            births.marksToAge(from, to == log.size() ? Long.MAX_VALUE : to, offset, 1, now, now)
+                    .forEach(mark -> births = births.with(mark, 0, 0));
+            for (int position = from; position < to; position++) {
+                Stored event = log.get(position);
+                long known = event.stampMillis + offset;
+                log.set(position, new Stored(event.stampMillis, Math.min(event.birthMillis, known)));
+                if (births.marks().size() < Births.MAX_MARKS) {
+                    assertThat(births.of(position, event.stampMillis)).isLessThan(known + 100);
+                }
+            }
+            requireLateByAtMost(Long.MAX_VALUE);
+        }
+    }
+
+    @Test
+    void aMarkOfAnEarlierBootIsNotAged() {
+        store(DAY, 10_000, 1);
+
+        assertThat(births.marksToAge(0, 1, 5_000 - DAY, 2, 20_000, 20_000)).isEmpty();
+    }
+
     private void store(long stampMillis, long nowMillis, int boot) {
         take(births.markForNew(log.size(), stampMillis, boot, nowMillis), stampMillis, nowMillis);
     }
