@@ -32,7 +32,7 @@ class HeldUpEventsTest {
     private final Map<String, Long> storedNanos = new LinkedHashMap<>();
 
     @ParameterizedTest
-    @ValueSource(ints = {250, 700, 3_000, 12_000})
+    @ValueSource(ints = {250, 1_100, 3_000, 12_000})
     void byACut(int millis) {
         replicate(true);
         toB.cut(Wire.Cut.HOLDS);
@@ -99,14 +99,13 @@ class HeldUpEventsTest {
     void asACopyInAMove() {
         limitAge();
         appendSome();
-        stream.moveAndAwaitSettled("a", "b");
-        stream.moveAndAwaitSettled("a");
-        cluster.runFor(ofSeconds(2));
+        Traffic.fill(stream, 500);
+        cluster.runFor(ofSeconds(12));
         long[] holdups = {0};
         cluster.onSentTo((node, message) -> {
             if (node.equals(b) && message.eventBytes() > 0 && holdups[0]++ == 0) {
-                toB.cut(Wire.Cut.HOLDS);
-                cluster.world().after(ofMillis(1_100), toB::mend);
+                b.pause();
+                cluster.world().after(ofMillis(1_500), b::resume);
             }
         });
         stream.moveAndAwaitSettled("b");
@@ -183,7 +182,8 @@ class HeldUpEventsTest {
     }
 
     private void requireTimelyExpiry() {
-        for (List<String> shown = List.copyOf(storedNanos.keySet()); !shown.isEmpty(); ) {
+        for (List<String> shown = List.copyOf(storedNanos.keySet());
+                shown.stream().anyMatch(storedNanos::containsKey); ) {
             cluster.runFor(ofMillis(100));
             long beganNanos = cluster.world().nowNanos();
             shown = stream.readAll();

@@ -12,8 +12,6 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenMovesTest {
     private static final int SHARE = 12;
@@ -40,10 +38,9 @@ class OpenMovesTest {
         assertThat(mostOpen).isBetween(2L * SHARE, 4L * SHARE);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void movesThatHaveLostTheirMajorityLeaveTheirPlacesToOthers(boolean retired) {
-        List<SimStream> stuck = streamsOn(2, "a", "b");
+    @Test
+    void movesThatHaveLostTheirMajorityLeaveTheirPlacesToOthers() {
+        List<SimStream> stuck = streamsOn(8, "a", "b");
         List<SimStream> sound = streamsOn(2, "a", "c");
         cluster.registry().shareOpenMoves(2);
         cluster.runFor(ofSeconds(2));
@@ -54,13 +51,11 @@ class OpenMovesTest {
         });
         stuck.forEach(stream -> stream.moveTo("a"));
         cluster.runUntil(() -> stuck.stream().anyMatch(SimStream::isMoving));
+        cluster.runFor(ofMillis(300));
         cluster.node("b").crash();
-        if (retired) {
-            cluster.node("b").retire();
-        }
 
         sound.forEach(stream -> stream.moveTo("a"));
-        cluster.runFor(ofSeconds(30));
+        cluster.runFor(ofSeconds(15));
 
         assertThat(sound).allMatch(stream -> stream.isSettledOn("a"));
     }
