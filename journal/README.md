@@ -10,6 +10,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Wrong clocks](clocks.md)
 - [One machine with any clock](one-wrong-machine.md)
 - [Ages without a time of day](ages.md)
+- [Events that are held up on their way](held-up-events.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md); [even waves and quick repair](even-waves.md)

@@ -93,6 +93,11 @@ public final class SimClient {
         heedsWindows = false;
     }
 
+    /** Has it refuse appends unsent when their node is overloaded, as the Java client does by default. */
+    public void beImpatient() {
+        core.setPatient(false);
+    }
+
     boolean heeds(Response response) {
         return heedsWindows || !(response instanceof Response.Window);
     }
