@@ -11,7 +11,7 @@ from load import path, seen
 from wider import WiderLoad
 
 CATCHES_UP_SECONDS = 120
-FEED_SECONDS = 2  # for which the feed of a sound source may hold news back, which no lag shows
+FEED_SECONDS, FEED_SECONDS_AFTER_A_CRASH = 1, 30  # for which news may be on its way to the feed, which no lag shows
 WITHOUT_LIMITS = ("steady", "wave0", "wave1", "xplain")
 
 
@@ -20,7 +20,7 @@ class Mirror:
 
     def __init__(self, source, standby):
         self.source, self.standby, self.random = source, standby, source.random
-        self.host, self.processes = Host("mirror", 3), []
+        self.host, self.processes, self.announced_by = Host("mirror", 3), [], 0
 
     def start(self):
         c, to = self.source.c, self.standby.c
@@ -54,13 +54,14 @@ class Mirror:
         await gather(self.harm(over), faults(self.source, over, 1), faults(self.standby, over, 1))
         if not all(await gather(self.source.settle(), self.standby.settle())):
             raise SetUpFailed("a cluster did not recover")
+        self.announced_by = now() + FEED_SECONDS_AFTER_A_CRASH
 
     async def is_caught_up(self, since):
         asked, (code, lines) = now(), await self.standby.c.command("mirror", "status")
-        return code == 0 and asked - max(lines[-1]["lag_seconds"], lines[-1]["sweep_lag_seconds"]) > since + FEED_SECONDS
+        return code == 0 and asked - max(lines[-1]["lag_seconds"], lines[-1]["sweep_lag_seconds"]) > since
 
     async def catches_up(self):
-        since = now()
+        since = max(now() + FEED_SECONDS, self.announced_by)
         caught_up = await self.standby.c.until(lambda: self.is_caught_up(since), CATCHES_UP_SECONDS, 2)
         return self.source.finding(169, caught_up, f"the mirror has not caught up in {CATCHES_UP_SECONDS} s without a fault: {self.last_words()}")
 
@@ -70,7 +71,7 @@ async def mirrored(source):
     if (enabled := await source.c.command("feed", "enable"))[0] != 0:
         raise SetUpFailed(f"no feed: {enabled}")
     rates = source.load.rate, source.load.hot_rate
-    async with source.aside() as standby, drivers(source, standby):
+    async with source.aside(clients=WiderLoad) as standby, drivers(source, standby):
         source.load.rate, source.load.hot_rate = rates
         standby.ids = {node: (await standby.c.listed(node)).get("id") for node in standby.c.nodes}
         mirror = Mirror(source, standby)
@@ -175,7 +176,7 @@ async def mirror_equals_its_source(first):
 
 @episode
 async def mirror_applies_erasures(first):
-    async with first.aside(members=3) as o:
+    async with first.aside(members=3, clients=WiderLoad) as o:
         o.c.java_host = first.c.java_host
         run = Erasing(o)
         try:

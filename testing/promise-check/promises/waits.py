@@ -1,4 +1,4 @@
-"""The waits that promises 28 to 30 allow, which are those of the table "What must wait" in the guarantees of 8f5231ee. No other may be added.
+"""The waits that promises 28 to 30 allow, which are those of the table "What must wait" in the guarantees of 0.3.0. No other may be added.
 
 An episode records a wait with what it had done to the stream or to the registry, and must then show that the wait ends with its fault.
 """
