@@ -13,6 +13,7 @@ from wider import WiderLoad
 CATCHES_UP_SECONDS = 120
 FEED_SECONDS, FEED_SECONDS_AFTER_A_CRASH = 1, 30  # for which news may be on its way to the feed, which no lag shows
 WITHOUT_LIMITS = ("steady", "wave0", "wave1", "xplain")
+AGES_ARE_LIFTED = "xlim/"
 
 
 class Mirror:
@@ -20,7 +21,7 @@ class Mirror:
 
     def __init__(self, source, standby):
         self.source, self.standby, self.random = source, standby, source.random
-        self.host, self.processes, self.announced_by = Host("mirror", 3), [], 0
+        self.host, self.processes, self.announced_by, self.diverged = Host("mirror", 3), [], 0, {}
 
     def start(self):
         c, to = self.source.c, self.standby.c
@@ -57,12 +58,17 @@ class Mirror:
         self.announced_by = now() + FEED_SECONDS_AFTER_A_CRASH
 
     async def is_caught_up(self, since):
-        asked, (code, lines) = now(), await self.standby.c.command("mirror", "status")
-        return code == 0 and asked - max(lines[-1]["lag_seconds"], lines[-1]["sweep_lag_seconds"]) > since
+        asked, (_, lines) = now(), await self.standby.c.command("mirror", "status")
+        if not isinstance(status := lines[-1], dict):
+            return False
+        self.diverged = {each["stream"]: each["reason"] for each in status["diverged"]}
+        return status["phase"] == "following" and not status["waiting"] and asked - max(status["lag_seconds"], status["sweep_lag_seconds"]) > since
 
     async def catches_up(self):
         since = max(now() + FEED_SECONDS, self.announced_by)
         caught_up = await self.standby.c.until(lambda: self.is_caught_up(since), CATCHES_UP_SECONDS, 2)
+        others = {stream: reason for stream, reason in self.diverged.items() if not (stream.startswith(AGES_ARE_LIFTED) and "has deleted the events below" in reason)}
+        self.source.finding(169, not others, f"streams have diverged, though the source has lost nothing: {others}")
         return self.source.finding(169, caught_up, f"the mirror has not caught up in {CATCHES_UP_SECONDS} s without a fault: {self.last_words()}")
 
 
@@ -170,6 +176,8 @@ async def mirror_equals_its_source(first):
             originals, copies = await gather(states(o, names), states(mirror.standby, names))
             for name in names:
                 original, copy = (contents(each[name]) | ({"ev": None, "first": None} if 0 < originals[name].get("age", 0) < 1000 else {}) for each in (originals, copies))
+                if name in mirror.diverged and original.get("ev"):
+                    original |= {"first": copy["first"], "ev": [event for event in original["ev"] if event[0] >= copy["first"]]}
                 differs = {field: (str(original.get(field))[-120:], str(copy.get(field))[-120:]) for field in {*original, *copy} if original.get(field) != copy.get(field)}
                 o.finding(169, not differs, f"the mirror has caught up, and {name} differs from its source: {json.dumps(differs)}")
 
