@@ -18,15 +18,27 @@ public final class Placement {
     private final int[] accepting;
 
     public Placement(List<Site> sites) {
-        ring = new Ring(sites);
-        accepting =
-                ring.sites().stream().filter(Site::accepts).mapToInt(Site::id).toArray();
+        this(new Ring(sites));
+    }
+
+    private Placement(Ring ring) {
+        this.ring = ring;
+        accepting = ring.accepting();
     }
 
     /** A placement that knows only some of these nodes. */
     public Placement within(IntPredicate allowed) {
         return new Placement(
                 ring.sites().stream().filter(site -> allowed.test(site.id())).toList());
+    }
+
+    /** The same placement, but that these nodes accept nothing. */
+    public Placement avoiding(NodeList nodes) {
+        return nodes.isEmpty() ? this : new Placement(ring.closing(nodes));
+    }
+
+    List<Site> sites() {
+        return ring.sites();
     }
 
     public boolean accepts(int node) {

@@ -32,10 +32,7 @@ final class Targets {
         this.nodes = nodes;
         avoidedAndFull =
                 avoided.filter(id -> nodes.exists(id) && nodes.get(id).health.full());
-        Placement usual = nodes.placement();
-        anywhere = avoided.isEmpty()
-                ? usual
-                : nodes.placement(node -> usual.accepts(node.id()) && !avoided.contains(node.id()));
+        anywhere = nodes.placement().avoiding(avoided);
     }
 
     /** The first of a slot's nodes, or none if it has too few. */

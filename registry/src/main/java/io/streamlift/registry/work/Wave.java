@@ -10,8 +10,6 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.placement.OntoTable;
-import io.streamlift.registry.placement.Placement;
-import io.streamlift.registry.placement.SlotTables;
 import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.FeedTable;
 import io.streamlift.registry.table.Globals;
@@ -96,10 +94,7 @@ public final class Wave {
     private final Globals globals;
     private final FeedTable feed;
 
-    /** Queries fill this in, perhaps several at once, and all with the same. */
-    private volatile @Nullable OwnSlots ownSlots;
-
-    private record OwnSlots(Placement of, List<NodeList> present, List<NodeList> rows) {}
+    private final OntoTable ontoTable = new OntoTable(this::allows);
 
     Wave(long id, UUID token, Kind kind, WaveSpec spec, int drained, long startedMillis, Tables tables) {
         this.id = id;
@@ -192,19 +187,10 @@ public final class Wave {
         return onto.equals(other.onto);
     }
 
-    /** A slot table for the nodes of {@code onto} alone. The ring by itself would give some of them 40% more than their share.
-     * A wave that selects by node has one sender, whose streams must be spread over them all. */
+    /** A wave that selects by node has one sender, whose streams must be spread over all the nodes of {@code onto}. */
     NodeList usualOnto(int slot) {
-        Placement all = nodes.placement();
-        OwnSlots slots = ownSlots;
-        if (slots == null || !slots.of().equals(all) || !slots.present().equals(nodes.slots())) {
-            List<NodeList> rows = SlotTables.spread(SlotTables.EMPTY, all.within(this::allows));
-            boolean bySender = globals.hasFourthVersion() && spec.selection().node() == null;
-            slots = new OwnSlots(
-                    all, nodes.slots(), bySender ? OntoTable.bySender(rows, nodes.slots(), this::allows) : rows);
-            ownSlots = slots;
-        }
-        return slots.rows().get(slot);
+        boolean bySender = globals.hasFourthVersion() && spec.selection().node() == null;
+        return ontoTable.rows(nodes.placement(), nodes.slots(), bySender).get(slot);
     }
 
     /**
@@ -228,7 +214,7 @@ public final class Wave {
     }
 
     void forgetOwnSlots() {
-        ownSlots = null;
+        ontoTable.forget();
     }
 
     private boolean isUpgraded(NodeList quorum) {
