@@ -47,6 +47,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Keeping idle rows](keeping-rows.md)
 - [A hot stream on a jittery machine](jittery-leaders.md)
 - [Demoting a slow machine](demotion.md)
+- [A starved leader of a hot stream](starved-leaders.md)
 - [A takeover after 200 ms](takeover-patience.md)
 - [Where a failover's time goes](where-a-failover-goes.md)
 - [How long to wait to fill a batch](filling-a-batch.md)

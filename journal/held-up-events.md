@@ -12,6 +12,7 @@
 
 **The rule** (`LateArrivals`). A frame's lag is the receiver's age clock less the sender's timer. Events of a frame with 300 ms more than the usual lag are noted. Once the link is prompt again, they gain the lesser of two measures: how far the lag had risen, and how far it has fallen since.
 The first is too long if the receiver's timer ran fast or the sender's stood still. The second is too long only if the sender's ran fast. So this is the rule of [ages](ages.md), the lesser of two measurements.
+A timer that stands still and then catches up would pass both. A reviewer raised that, and pongs expose it: the part of a pong's lag that exceeds its round trip is no holdup. Only a jump between the event and the next pong is missed, and the sender's own age clock misses that too.
 The model of expiry lets any leader find any event expired at any time, so it did not change.
 
 The new birth is written as ordinary marks, which the journal already keeps in one batch. Only marks of the present boot are changed. A note is forgotten when the log is cut there, or the copy leaves, since other events may take those positions.
@@ -20,4 +21,4 @@ The new birth is written as ordinary marks, which the journal already keeps in o
 
 **What is left.** The holdup is not made good if the sender is never heard from afterwards, if the replica crashes first, or if those are the first frames that it ever had from that peer. A link that is always long delays every event by its length, which no two timers can measure.
 
-**Tests.** `HeldUpEventsTest` holds events up by cuts, by pauses and in a copy, and requires each to go within a second and none early. Nine of its eleven cases fail without the rule. The others are a cut too short to matter, and a leader whose timer has only stood still.
+**Tests.** `HeldUpEventsTest` holds events up by cuts, by pauses and in a copy, and requires each to go within a second and none early. Its cases of a real holdup fail without the rule. `LateArrivalsTest` has the wrong timers.

@@ -10,6 +10,6 @@
 
 The same hosts made silences of 200 ms common. After two false alarms within a minute, a link's longer patience now fades with a half-life of a minute, and not of five seconds.
 
-**Tests.** `SlowNodeTest` has the yield and the trading, and `TakeoverTest` a leader that stalls every 15 s. The denial with no round has no test of its own.
+**Tests.** `SlowNodeTest` has the yield and the trading, and `TakeoverTest` a leader that stalls every 15 s. The denial with no round got its test later.
 
 **Cost.** A real failure within a minute or two of such false alarms is noticed after up to 0.7 s. Clients come round again as soon as before.

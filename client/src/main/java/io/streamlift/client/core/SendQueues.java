@@ -1,9 +1,15 @@
 package io.streamlift.client.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -24,6 +30,9 @@ final class SendQueues {
     private final Crowds newChanges = new Crowds(queueOf(SendQueue.Kind.NEW), queueOf(SendQueue.Kind.CROWD));
     private final Crowds newReads = new Crowds(queueOf(SendQueue.Kind.READ), queueOf(SendQueue.Kind.READ_CROWD));
     private Response.Window window = Response.Window.FIRST;
+
+    /** The streams that the node has sent elsewhere since the last tick, while it was slow or demoted. */
+    private final Map<StreamName, Response.Redirect> departed = new HashMap<>();
 
     /**
      * What is left to do once the requests of a turn have been sent.
@@ -123,7 +132,32 @@ final class SendQueues {
         queues.forEach(SendQueue::tick);
     }
 
+    /** Notes that the node has named another leader for the stream. */
+    void redirected(StreamName stream, Response.Redirect redirect) {
+        if ((window.slow() || window.demoted())
+                && redirect.leader() != NodeList.NOBODY
+                && redirect.leader() != link.node) {
+            departed.put(stream, new Response.Redirect(0, redirect.record(), redirect.leader(), false));
+        }
+    }
+
+    /** A hot stream's backlog would take seconds to pass through such a node's window, only to be told the same. */
+    private void followDeparted() {
+        if (departed.isEmpty()) {
+            return;
+        }
+        Map<StreamName, Response.Redirect> redirects = Map.copyOf(departed);
+        departed.clear();
+        for (SendQueue queue : queues) {
+            for (Call call :
+                    queue.sweep(each -> each instanceof AppendCall append && redirects.containsKey(append.stream))) {
+                dispatcher.answered(call, requireNonNull(redirects.get(((AppendCall) call).stream)), link);
+            }
+        }
+    }
+
     void shed(long nowMillis) {
+        followDeparted();
         newChanges.sort(nowMillis);
         newReads.sort(nowMillis);
         Incidents.Excuse excuse = links.incidents.excuseOf(link.node, nowMillis);

@@ -23,6 +23,9 @@ public final class PeerHealth {
     /** The jitter in an older pong is left out of a comparison. */
     private static final long FRESH_MILLIS = 2_000;
 
+    /** A pause counts for no more than this. */
+    private static final long LONGEST_TICK_MILLIS = 200;
+
     private final Peers peers;
     private final PeerTable table;
     private final Membership membership;
@@ -33,6 +36,7 @@ public final class PeerHealth {
     private final PacketLossDetector packetLoss;
     private final SlowSpell ownSlowSpell = new SlowSpell();
     private int fullPeers;
+    private long tickedMillis;
 
     /** As of the last tick. It spares each append a look at its peers. */
     private boolean anySilent;
@@ -47,6 +51,7 @@ public final class PeerHealth {
         this.host = host;
         this.stats = stats;
         this.shard = shard;
+        tickedMillis = host.nanoTime() / 1_000_000;
         packetLoss = new PacketLossDetector(load, shard);
     }
 
@@ -62,12 +67,16 @@ public final class PeerHealth {
     }
 
     /** Judges this node by comparing it with its peers. They hear of the outcome in its frames. */
-    void tick(long elapsedMillis) {
+    void tick() {
+        // The ticks of a starved loop are far apart, and it must not take that much longer to give its streams up.
+        long nowMillis = host.nanoTime() / 1_000_000;
+        long elapsedMillis = Math.min(nowMillis - tickedMillis, LONGEST_TICK_MILLIS);
+        tickedMillis = nowMillis;
         anySilent = false;
         justMissedAPeer = false;
-        ownSlowSpell.tick(isSlow(membership.self()), elapsedMillis);
+        ownSlowSpell.tick(isBehind(load.fitness(), load.demotion.isInForce()), elapsedMillis);
         for (Peer peer : table.all()) {
-            peer.slowSpell.tick(peer.fitness == Fitness.SLOW, elapsedMillis);
+            peer.slowSpell.tick(isBehind(peer.fitness, peer.demoted), elapsedMillis);
             anySilent |= peer.silent;
             justMissedAPeer |= peer.silent && !peer.wasSilent;
             peer.wasSilent = peer.silent;
@@ -81,6 +90,11 @@ public final class PeerHealth {
         if (shard == 0) {
             judgeDemotion(elapsedMillis);
         }
+    }
+
+    /** A backlog on a slow machine does not pass by itself. */
+    private static boolean isBehind(Fitness fitness, boolean demoted) {
+        return fitness == Fitness.SLOW || (demoted && fitness == Fitness.BUSY);
     }
 
     private void judgeDemotion(long elapsedMillis) {

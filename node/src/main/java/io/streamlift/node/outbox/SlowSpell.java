@@ -1,8 +1,9 @@
 package io.streamlift.node.outbox;
 
 /**
- * For how long a node has been slow, or has not. A leader that stays slow yields to a member that is only busy, but not to one
- * that was lately slow itself. So nodes that each become slow as they lead pass a stream on at most twice a minute each.
+ * For how long a node has been slow, or has not. One that is both demoted and busy counts as slow. A leader that stays slow yields to a
+ * member that is only busy, but not to one that was lately slow itself. So nodes that each become slow as they lead pass a stream on at
+ * most twice a minute each.
  */
 final class SlowSpell {
     /** When a whole cluster becomes slow, its nodes say so within about this long of each other. */

@@ -11,6 +11,9 @@ import java.util.stream.Stream;
  * <p>A demoted node's streams make its peers later, and it grows calm without them. So it counts as the latest of all when another node
  * compares itself, and a node stands out only from all but a few of its peers. That keeps the demoted to about a sixth of a large cluster.
  *
+ * <p>A node that holds its clients back is having appends refused, and cannot wait for that. It goes by its last second, and need only be
+ * half as late again as most of its peers. See journal/starved-leaders.md.
+ *
  * <p>Transitions: a node is demoted once it has stood out for two seconds. It is restored when it no longer stands out by half as
  * much, but not within a minute. A node may be calm only because it leads nothing, so a relapse doubles that minute.
  */
@@ -20,6 +23,8 @@ public final class Demotion {
 
     /** Two loops that are equally late differ by this much by chance. */
     private static final int CHANCE_PER_MILLE = 20;
+
+    private static final int RECENT_CHANCE_PER_MILLE = 100;
 
     /** A comparison with fewer says nothing of which end is at fault. */
     private static final int LEAST_PEERS = 2;
@@ -31,6 +36,9 @@ public final class Demotion {
 
     /** More than any jitter. */
     private static final int LATEST_PER_MILLE = 1_000;
+
+    /** A node that holds its clients back with less is overloaded, and its machine is sound. */
+    private static final int STARVED_PER_MILLE = 333;
 
     private static final long STANDING_OUT_MILLIS = 2_000;
 
@@ -46,6 +54,7 @@ public final class Demotion {
 
     private final List<Jitter> loops;
     private volatile boolean inForce;
+    private volatile boolean holdsClientsBack;
     private boolean demoted;
     private long nowMillis;
     private long likeItsPeersMillis;
@@ -63,7 +72,17 @@ public final class Demotion {
 
     /** That of the median loop. A slow machine delays them all, whereas a hot stream would delay one on any machine. */
     public int jitterPerMille() {
-        int[] sorted = loops.stream().mapToInt(Jitter::perMille).sorted().toArray();
+        int usual = ofMedianLoop(Jitter::perMille);
+        return holdsClientsBack ? Math.max(usual, ofMedianLoop(Jitter::recentPerMille)) : usual;
+    }
+
+    /** Notes whether the node's window is cut because its loops are late. */
+    void setHoldsClientsBack(boolean holds) {
+        holdsClientsBack = holds;
+    }
+
+    private int ofMedianLoop(ToIntFunction<Jitter> measure) {
+        int[] sorted = loops.stream().mapToInt(measure).sorted().toArray();
         return sorted[(sorted.length - 1) / 2];
     }
 
@@ -80,9 +99,10 @@ public final class Demotion {
      */
     public void judge(long elapsedMillis, List<Reading> peers, boolean allowed) {
         nowMillis += elapsedMillis;
-        int own = jitterPerMille();
-        int bar = barAmong(peers, peer -> peer.demoted() ? LATEST_PER_MILLE : peer.jitterPerMille());
-        if (own < bar || nowMillis < WARM_UP_MILLIS) {
+        int own = ofMedianLoop(Jitter::perMille);
+        ToIntFunction<Reading> lateness = peer -> peer.demoted() ? LATEST_PER_MILLE : peer.jitterPerMille();
+        boolean starved = holdsClientsBack && jitterPerMille() >= barOfStarvation(peers, lateness);
+        if ((own < barAmong(peers, lateness) && !starved) || nowMillis < WARM_UP_MILLIS) {
             likeItsPeersMillis = nowMillis;
         }
         long sinceChangeMillis = nowMillis - changedMillis;
@@ -100,6 +120,14 @@ public final class Demotion {
 
     public boolean isInForce() {
         return inForce;
+    }
+
+    private static int barOfStarvation(List<Reading> peers, ToIntFunction<Reading> jitter) {
+        if (peers.size() < LEAST_PEERS) {
+            return Integer.MAX_VALUE;
+        }
+        int median = peers.stream().mapToInt(jitter).sorted().toArray()[peers.size() / 2];
+        return Math.max(STARVED_PER_MILLE, median * 3 / 2 + RECENT_CHANCE_PER_MILLE);
     }
 
     /** The jitter at which a node stands out. Fewer than half are left out, so one of three must stand out from both others. */

@@ -12,11 +12,22 @@ final class Jitter {
     /** About 10 s. */
     private static final int TICKS_REMEMBERED = 200;
 
+    private static final int RECENT_TICKS = 20;
+
     private volatile double lateShare;
+    private volatile double recentLateShare;
 
     void ticked(long lateNanos) {
+        int late = lateNanos >= LATE_NANOS ? 1 : 0;
         double before = lateShare;
-        lateShare = before + ((lateNanos >= LATE_NANOS ? 1 : 0) - before) / TICKS_REMEMBERED;
+        double recent = recentLateShare;
+        lateShare = before + (late - before) / TICKS_REMEMBERED;
+        recentLateShare = recent + (late - recent) / RECENT_TICKS;
+    }
+
+    /** The same as {@link #perMille}, for about the last second. */
+    int recentPerMille() {
+        return (int) (1000 * recentLateShare);
     }
 
     /** How many ticks in a thousand were late. */

@@ -121,7 +121,7 @@ public final class LoadMonitor {
     private long sinceCrowdedMillis = WARY_MILLIS;
     private long sinceLostPeerMillis = BETWEEN_FAILOVERS_MILLIS;
     private long unhurriedMillis;
-    private long limitedMillis;
+    private volatile long limitedMillis;
     private long calmMillis;
     private long promptMillis;
     private long wantedCalmMillis = LEAST_CALM_MILLIS;
@@ -133,7 +133,8 @@ public final class LoadMonitor {
         boolean late = Math.max(sample.loopMillis(), sample.diskMillis()) > LATE_MILLIS;
         long lateBefore = lateMillis;
         lateMillis = Math.clamp(lateBefore + (late ? millis : -millis / 2), 0, MOST_LATE_MILLIS);
-        limitedMillis = window < Response.Window.MOST && (heldDown || limitedMillis > 0) ? limitedMillis + millis : 0;
+        long limitedBefore = limitedMillis;
+        limitedMillis = window < Response.Window.MOST && (heldDown || limitedBefore > 0) ? limitedBefore + millis : 0;
         boolean stalled = late && lateMillis >= STALL_MILLIS;
         boolean troubled = stalled || sample.slowCalls() || (heldDown && limitedMillis >= LIMITED_MILLIS);
         promptMillis = stalled ? 0 : promptMillis + millis;
@@ -178,6 +179,11 @@ public final class LoadMonitor {
     /** Whether it is slow at this moment, and not only waiting to be trusted again. */
     boolean isStruggling() {
         return lateMillis >= SLOW_MILLIS;
+    }
+
+    /** Whether its window was cut, and has not grown back. */
+    boolean isLimited() {
+        return limitedMillis > 0;
     }
 
     boolean isLate() {

@@ -26,6 +26,7 @@ public final class NodeLoad {
     public void tick(int shard, LoadMonitor.Sample sample) {
         shards.get(shard).tick(sample);
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
+        demotion.setHoldsClientsBack(shards.stream().anyMatch(LoadMonitor::isLimited));
         int requests = shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow();
         window = new Response.Window(
                 requests,

@@ -126,11 +126,13 @@ public final class LateArrivals {
         prompt = lag - link.usualLagMillis < LATE_MILLIS ? sender : null;
     }
 
-    /** A pong was on its way for no longer than its round trip, so the rest of its lag comes from the timers. */
+    /** A pong was on its way for no longer than its round trip, so the rest of its lag comes from the timers. That exposes one which stands still and then catches up. */
     public void ponged(Sender sender, long roundTripMillis) {
         Link link = linkOf(sender);
         if (link != null) {
-            link.usualLagMillis = Math.max(link.usualLagMillis, lagOf(sender) - Math.max(0, roundTripMillis));
+            long ofTimersMillis = lagOf(sender) - Math.max(0, roundTripMillis);
+            link.usualLagMillis = Math.max(link.usualLagMillis, ofTimersMillis);
+            link.lagBeforeMillis = Math.max(link.lagBeforeMillis, ofTimersMillis);
         }
     }
 

@@ -46,6 +46,15 @@ class DemotionTest {
     }
 
     @Test
+    void norDoesOneThatIsEvenlyOverloaded() {
+        run(60, CALM);
+        nodes.forEach(node -> node.setHoldsClientsBack(true));
+        for (double share : List.of(0.9, CALM, 0.5, CALM, 0.3)) {
+            assertThat(run(600, share).stream()).as("with %s late", share).isEmpty();
+        }
+    }
+
+    @Test
     void aNodeThatIsCalmOnlyWhileDemotedStaysSoForLongerEachTime() {
         Demotion node = nodes.getFirst();
         int demotions = 0;

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -122,6 +123,27 @@ class HeldUpEventsTest {
         cluster.runFor(ofMillis(450));
         a.runTimerAt(1);
         appendSome();
+
+        requireTimelyExpiryOnB();
+    }
+
+    /** The lag of its frames then rises and falls as in a holdup. Only the round trips of pings show that there was none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norWhenItCatchesUpAfterwards(boolean suspended) {
+        replicate(true);
+        a.runTimerAt(0);
+        if (suspended) {
+            a.pause();
+        }
+        cluster.runFor(HOLDUP);
+        storedNanos.put("first", cluster.world().nowNanos());
+        var answer = a.door().append(stream, stream.prepare(storedNanos.size() - 1, "first"), true);
+        a.resume();
+        assertThat(cluster.await(answer)).isInstanceOf(Response.Appended.class);
+        appendSome();
+        a.runTimerAt(1);
+        a.gainTime(HOLDUP);
 
         requireTimelyExpiryOnB();
     }

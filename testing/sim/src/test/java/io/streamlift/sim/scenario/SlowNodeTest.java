@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.Fitness;
@@ -129,6 +130,41 @@ class SlowNodeTest {
         var answer = cluster.await(a.door().append(cold, cold.prepare(Request.ANY_POSITION, "after"), false));
 
         assertThat(answer).isInstanceOf(Response.Appended.class);
+        traffic.finishWithNothingLost();
+    }
+
+    /** Its clients try the other members by the thousand, and a round for each would keep it slow. */
+    @Test
+    void aSlowLeaderThatKeepsItsStreamDeniesAPreVoteWithNoRound() {
+        stream.appendAndAwaitAck("before");
+        SimStream busy = cluster.createStreamOn("a");
+        busy.moveAndAwaitSettled("a", "b", "c");
+        var traffic = new Traffic(cluster, busy, ofMillis(20));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(node -> node.disk().slowTo(ofMillis(300)));
+        cluster.runUntil(
+                () -> cluster.nodes().stream().allMatch(node -> count(node, "fitness") == Fitness.SLOW.ordinal()));
+        cluster.runFor(ofSeconds(2));
+        List<StreamMessage.Body> sent = new ArrayList<>();
+        cluster.onSentTo((_, message) -> {
+            if (message.stream().equals(stream.name())) {
+                sent.add(message.body());
+            }
+        });
+        long resumed = count(a, "ballots_resumed_total");
+
+        var answer = cluster.await(
+                cluster.node("b").door().append(stream, stream.prepare(Request.ANY_POSITION, "never"), true));
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Response.Redirect.class,
+                        redirect -> assertThat(redirect.leader()).isEqualTo(a.id()));
+        assertThat(sent)
+                .hasOnlyElementsOfTypes(StreamMessage.PreVoteRequest.class, StreamMessage.PreVoteResponse.class)
+                .isNotEmpty();
+        assertThat(count(a, "ballots_resumed_total")).isEqualTo(resumed);
         traffic.finishWithNothingLost();
     }
 
