@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -20,10 +21,23 @@ final class Retries {
 
     private static final List<String> PASSING_CODES = List.of("RequestTimeout", "BadDigest", "IncompleteBody");
 
-    private Retries() {}
+    /** A request is reported once it has failed so often, or has taken so long. One lost answer is not worth a word. */
+    private static final int REPORTED_ATTEMPT = 4;
+
+    private static final long REPORTED_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long BETWEEN_REPORTS_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final Consumer<RuntimeException> keepsFailing;
+    private long nextReportNanos = System.nanoTime();
+
+    /** {@code keepsFailing} hears of requests that are being repeated, at most once in half a minute however many they are. */
+    Retries(Consumer<RuntimeException> keepsFailing) {
+        this.keepsFailing = keepsFailing;
+    }
 
     /** Throws what the last attempt threw. */
-    static <T> T of(Supplier<T> request) {
+    <T> T of(Supplier<T> request) {
+        long beganNanos = System.nanoTime();
         for (int attempt = 1; ; attempt++) {
             try {
                 return request.get();
@@ -31,10 +45,21 @@ final class Retries {
                 if (attempt == MAX_ATTEMPTS || isRefusal(e)) {
                     throw e;
                 }
+                if (attempt >= REPORTED_ATTEMPT || System.nanoTime() - beganNanos >= REPORTED_NANOS) {
+                    report(e);
+                }
             }
             long longest =
                     TimeUnit.MILLISECONDS.toNanos(Math.min(MAX_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << (attempt - 1)));
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(longest / 2, longest));
+        }
+    }
+
+    private synchronized void report(RuntimeException failure) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextReportNanos >= 0) {
+            nextReportNanos = nowNanos + BETWEEN_REPORTS_NANOS;
+            keepsFailing.accept(failure);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -31,16 +32,19 @@ public final class S3Bucket implements Bucket {
     private final S3Address address;
     private final S3Access access;
     private final S3Client client;
+    private final Retries retries;
     private final Semaphore room = new Semaphore(REQUESTS_AT_ONCE, true);
 
-    private S3Bucket(S3Address address, S3Access access) {
+    private S3Bucket(S3Address address, S3Access access, Consumer<String> warnings) {
         this.address = address;
         this.access = access;
         client = S3Clients.connect(access);
+        retries = new Retries(failure -> warnings.accept("Trying again, because " + describe(failure)));
     }
 
-    public static BackupStore storeAt(S3Address address, S3Access access) {
-        return new BucketStore(new S3Bucket(address, access), BucketStore.Sizes.USUAL);
+    /** {@code warnings} is told, on any thread, while the server keeps failing. */
+    public static BackupStore storeAt(S3Address address, S3Access access, Consumer<String> warnings) {
+        return new BucketStore(new S3Bucket(address, access, warnings), BucketStore.Sizes.USUAL);
     }
 
     @Override
@@ -161,16 +165,20 @@ public final class S3Bucket implements Bucket {
     private <T> T call(Supplier<T> request) throws IOException {
         room.acquireUninterruptibly();
         try {
-            return Retries.of(request);
+            return retries.of(request);
         } catch (NoSuchKeyException e) {
             throw new NoSuchFileException(e.getMessage());
-        } catch (S3Exception e) {
-            throw new IOException(explain(e), e);
         } catch (RuntimeException e) {
-            throw new IOException("the request to " + access.endpoint() + " failed: " + e.getMessage(), e);
+            throw new IOException(describe(e), e);
         } finally {
             room.release();
         }
+    }
+
+    private String describe(RuntimeException failure) {
+        return failure instanceof S3Exception refusal
+                ? explain(refusal)
+                : "the request to " + access.endpoint() + " failed: " + failure.getMessage();
     }
 
     private String explain(S3Exception refusal) {

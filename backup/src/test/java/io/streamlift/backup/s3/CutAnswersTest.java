@@ -13,7 +13,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** An answer that is cut off, anywhere, must lead to a retry, and never pass for a short or missing file. */
 class CutAnswersTest {
     private final BlockingQueue<String> answers = new LinkedBlockingQueue<>();
+    private final List<String> warnings = new CopyOnWriteArrayList<>();
     private ServerSocket server;
     private BackupStore store;
 
@@ -31,7 +35,8 @@ class CutAnswersTest {
         server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         Thread.startVirtualThread(this::serve);
         URI endpoint = URI.create("http://127.0.0.1:" + server.getLocalPort());
-        store = S3Bucket.storeAt(S3Address.parse("s3://backups"), new S3Access(endpoint, "here", "id", "secret", null));
+        store = S3Bucket.storeAt(
+                S3Address.parse("s3://backups"), new S3Access(endpoint, "here", "id", "secret", null), warnings::add);
     }
 
     @AfterEach
@@ -63,6 +68,17 @@ class CutAnswersTest {
                 "404 Not Found",
                 "<Error><Code>NoSuchKey</Code></Error>",
                 () -> assertThatThrownBy(() -> store.read("file")).isInstanceOf(NoSuchFileException.class));
+    }
+
+    @Test
+    void aServerThatKeepsFailingIsReportedWhileItIsTriedAgain() throws IOException {
+        String whole = "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: 1\r\n\r\nx";
+        answers.addAll(Collections.nCopies(5, whole.formatted("503 Service Unavailable")));
+        answers.add(whole.formatted("200 OK"));
+
+        assertThat(store.read("file")).hasSize(1);
+
+        assertThat(warnings).singleElement().asString().contains("Trying again", ":" + server.getLocalPort(), "503");
     }
 
     private void withEachCut(String status, String body, ThrowingCallable check) throws Throwable {

@@ -98,8 +98,7 @@ public final class BackupCommand {
         String part = "1/1";
 
         // Lets earlier generations be deleted, with the deleted events that they hold. Off, because it copies
-        // everything
-        // again. Turn it on now and then, and after a check has found damage. See journal/backup.md.
+        // everything again. Turn it on now and then, and after a check has found damage. See journal/backup.md.
         @Option(names = "--full", description = "Copy everything again, so that earlier generations can be deleted.")
         boolean full;
 
@@ -112,7 +111,7 @@ public final class BackupCommand {
         @Override
         public Integer call() {
             Part share = Part.parse(part);
-            try (BackupDirectory directory = location.open();
+            try (BackupDirectory directory = location.open(output);
                     ProgressReport report = new ProgressReport(output)) {
                 bulk.run((client, pacer) -> {
                     Generation written =
@@ -137,7 +136,7 @@ public final class BackupCommand {
 
         @Override
         public Integer call() {
-            try (BackupDirectory directory = choice.location.open();
+            try (BackupDirectory directory = choice.location.open(output);
                     ProgressReport report = new ProgressReport(output)) {
                 for (Generation generation : choice.generations(directory, output, report.progress())) {
                     long failedBefore = report.progress().counts().failed();
@@ -181,9 +180,15 @@ public final class BackupCommand {
                 description = "How many copies each gets. Default: as many as it had.")
         int factor;
 
+        // Keeps the old tokens and settings out of a cluster. Off, because after a disaster the applications' tokens
+        // should work again. Turn it on for a copy that they must not open. Nothing was measured. See journal/backups-
+        // in-buckets.md.
         @Option(names = "--streams-only", description = "Leave out the backup's tokens, settings and defaults.")
         boolean streamsOnly;
 
+        // Brings back tokens and settings without reading any event. Off, because a restore is meant to bring the
+        // streams. Turn it on after a salvage has brought those. Nothing was measured. See journal/backups-in-
+        // buckets.md.
         @Option(names = "--settings-only", description = "Restore only those, as after a salvage, which lacks them.")
         boolean settingsOnly;
 
@@ -200,7 +205,7 @@ public final class BackupCommand {
             }
             Restore.Options options =
                     new Restore.Options(prefix, Objects.requireNonNullElse(newPrefix, prefix), factor);
-            try (BackupDirectory directory = choice.location.open();
+            try (BackupDirectory directory = choice.location.open(output);
                     ProgressReport report = new ProgressReport(output)) {
                 List<Generation> generations = choice.generations(directory, output, report.progress());
                 bulk.run((client, pacer) -> {

@@ -5,6 +5,7 @@ import io.streamlift.backup.s3.S3Access;
 import io.streamlift.backup.s3.S3Address;
 import io.streamlift.backup.s3.S3Bucket;
 import io.streamlift.cli.session.LocalPath;
+import io.streamlift.cli.session.Output;
 import io.streamlift.storage.table.Zstd;
 import java.net.URI;
 import java.nio.file.Path;
@@ -70,10 +71,10 @@ final class Location {
     }
 
     /** Loads the installation's Zstandard library first, or that would be unpacked into a temporary directory that may be noexec. */
-    BackupDirectory open() {
+    BackupDirectory open(Output output) {
         Zstd.load();
         if (address != null) {
-            return new BackupDirectory(S3Bucket.storeAt(address, access()));
+            return new BackupDirectory(S3Bucket.storeAt(address, access(), output::warn));
         }
         if (Stream.of(endpoint, region, credentials, profile).anyMatch(Objects::nonNull)) {
             throw new IllegalArgumentException(

@@ -35,6 +35,8 @@ final class PruneCommand implements Callable<Integer> {
             description = "Keep the last N finished generations, and all that they need. Default: 1.")
     int keep = 1;
 
+    // Shows what would go before it is gone for good. Off, because it frees no space. Turn it on before the first
+    // prune, or with a new --keep. Nothing was measured. See journal/backups-in-buckets.md.
     @Option(names = "--dry-run", description = "Say what would be deleted, and delete nothing.")
     boolean dryRun;
 
@@ -50,7 +52,7 @@ final class PruneCommand implements Callable<Integer> {
         if (keep < 1) {
             throw new IllegalArgumentException("--keep must be at least 1");
         }
-        try (BackupDirectory directory = location.open()) {
+        try (BackupDirectory directory = location.open(output)) {
             List<Generation> unneeded = unneededIn(directory);
             if (!dryRun) {
                 unneeded.forEach(Generation::delete);

@@ -56,7 +56,7 @@ final class SalvageCommand implements Callable<Integer> {
         UUID cluster = clusterOf(stores);
         long begunMillis = System.currentTimeMillis();
         List<OldDirectory> opened = new ArrayList<>();
-        try (BackupDirectory backup = location.open();
+        try (BackupDirectory backup = location.open(output);
                 ProgressReport report = new ProgressReport(output);
                 GenerationWriter writer = backup.begin(Part.WHOLE, new Source(cluster, ""), true)) {
             List<String> gaps = new ArrayList<>();
