@@ -29,8 +29,7 @@ final class MaintenanceCommand implements Runnable {
     String duration;
 
     // Ends a maintenance before its time. Off, because the command is meant to begin one. Turn it on once the node is
-    // back.
-    // Nothing was measured. See journal/maintenance.md.
+    // back. Nothing was measured. See journal/maintenance.md.
     @Option(names = "--end", description = "End it now. If the node has been down for the grace period, repair begins.")
     boolean end;
 

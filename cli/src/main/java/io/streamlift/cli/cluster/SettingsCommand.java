@@ -34,8 +34,7 @@ public final class SettingsCommand implements Runnable {
     String prefix;
 
     // Lets the default of a shorter prefix apply again. Off, since setting one is the usual change. Nothing was
-    // measured.
-    // See journal/default-factors.md.
+    // measured. See journal/default-factors.md.
     @Option(names = "--remove", description = "Remove the default factor of that prefix.")
     boolean remove;
 

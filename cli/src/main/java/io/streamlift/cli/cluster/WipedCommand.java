@@ -60,8 +60,7 @@ final class WipedCommand implements Callable<Integer> {
             List<String> unwiped) {}
 
     // Ends in minutes what would take up to --wipe-within. Off, because a wipe reads every index and rewrites files.
-    // Turn it on when an
-    // erasure is urgent. See journal/erasing.md for what a wipe takes.
+    // Turn it on when an erasure is urgent. See journal/erasing.md for what a wipe takes.
     @Option(names = "--now", description = "Have every node wipe its files now, and wait until all have.")
     boolean now;
 

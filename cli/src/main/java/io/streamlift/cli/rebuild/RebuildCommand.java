@@ -77,15 +77,13 @@ public final class RebuildCommand implements Callable<Integer> {
     Set<Integer> without = new TreeSet<>();
 
     // Lets a rebuild go on though events may be missing. Off, because the nodes that it leaves out can never return.
-    // Turn
-    // it on once you know that their directories are gone. The gain was not measured. See
+    // Turn it on once you know that their directories are gone. The gain was not measured. See
     // journal/rebuilding-the-registry.md.
     @Option(names = "--accept-data-loss", description = "Go on though streams are lost, or a node is left out.")
     boolean acceptsLoss;
 
     // Checks the files before any member runs. Off, because it rebuilds nothing. Turn it on to see what is missing. The
-    // gain
-    // was not measured. See journal/rebuilding-the-registry.md.
+    // gain was not measured. See journal/rebuilding-the-registry.md.
     @Option(
             names = "--dry-run",
             description = "Only check the files, and say what would come of them. It needs no registry.")

@@ -35,14 +35,12 @@ final class DefaultsCommand implements Runnable {
     LimitOptions limits;
 
     // Lets the default of a shorter prefix apply again. Off, since setting one is the usual change. Nothing was
-    // measured.
-    // See journal/retention-by-prefix.md.
+    // measured. See journal/retention-by-prefix.md.
     @Option(names = "--remove", description = "Remove the prefix's default.")
     boolean remove;
 
     // Gives the limits to existing streams too. Off, since that replaces their own and may delete their events. Turn it
-    // on to
-    // change a whole prefix. See journal/retention-by-prefix.md.
+    // on to change a whole prefix. See journal/retention-by-prefix.md.
     @Option(
             names = "--existing",
             description =

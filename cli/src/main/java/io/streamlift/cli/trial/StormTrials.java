@@ -62,8 +62,7 @@ final class StormTrials {
         int seconds = 24;
 
         // Makes the exit code a check of the latency targets. Off, because they hold only on a machine that runs
-        // nothing
-        // else. Turn it on there. See journal/storms.md.
+        // nothing else. Turn it on there. See journal/storms.md.
         @Option(names = "--strict", description = "Fail if a target is missed.")
         boolean strict;
 

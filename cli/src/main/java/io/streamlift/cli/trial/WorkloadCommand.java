@@ -153,8 +153,7 @@ public final class WorkloadCommand {
         boolean secure;
 
         // Shows what the feed costs, and how far behind a group stays. Off, so that figures compare with those of
-        // clusters
-        // with no feed. Turn it on to size a cluster that will have one. See journal/feed.md.
+        // clusters with no feed. Turn it on to size a cluster that will have one. See journal/feed.md.
         @Option(names = "--feed", description = "Enable the feed, and follow and check every stream with one group.")
         boolean feed;
 

@@ -73,8 +73,7 @@ public final class WaveCommand {
         String finishIn;
 
         // Keeps new streams at the factor that they had. Off, since a prefix that has been upgraded should stay so.
-        // Turn it on to
-        // move streams for a while, or where new ones should start small. Nothing was measured. See
+        // Turn it on to move streams for a while, or where new ones should start small. Nothing was measured. See
         // journal/default-factors.md.
         @Option(
                 names = "--existing-only",

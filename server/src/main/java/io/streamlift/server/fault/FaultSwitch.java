@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * A registry member heeds only the last, and {@code drop-frames-to=*}, which cuts it off from the other members and from the nodes.
+ *
+ * <p>{@code no-demotion} gives the figures without demotion, on the same cluster. It is off because a late node then delays the appends
+ * of all the streams that it leads. Turn it on only for such a comparison. See journal/demotion.md.
  */
 public final class FaultSwitch {
     /** How often {@link #refresh} is to be called. */
