@@ -118,7 +118,8 @@ class ManyMachinesTest {
                 "#!/bin/sh\nCLASSPATH='%s' exec '%s/bin/java' --enable-native-access=ALL-UNNAMED -Xmx512m -XX:+UseSerialGC io.streamlift.cli.Main \"$@\"\n"
                         .formatted(System.getProperty("java.class.path"), System.getProperty("java.home")));
         Files.setPosixFilePermissions(bin.resolve("streamlift"), PosixFilePermissions.fromString("rwx------"));
-        Files.write(dir.resolve("hosts"), HOSTS);
+        // As an editor on Windows saves it.
+        Files.writeString(dir.resolve("hosts"), "\uFEFF" + String.join("\r\n", HOSTS) + " # the last\r\n");
         Files.writeString(dir.resolve("small.json"), WORKLOAD);
     }
 
