@@ -72,9 +72,10 @@ export class Batches {
     const timers = batch
       .filter(({ due }) => due - now < PATIENCE_MILLIS)
       .map((attempt) => {
+        // Timers count whole milliseconds. One that fired early would be followed by a retry with no time left.
         return setTimeout(
           () => attempt.resolve(inDoubt("the deadline passed before a node answered", false)),
-          attempt.due - now,
+          Math.ceil(attempt.due - now) + 1,
         );
       });
     return new Promise((done) => {
