@@ -65,6 +65,7 @@ class CutOffTest {
     void itClosesAConnectionWhoseSubscriptionItCanNoLongerServe() throws IOException {
         try (RawCaller caller = new RawCaller(node, cutOff)) {
             caller.send(subscriptionTo("sound"));
+            caller.awaitFirstMessages(1);
             assertThat(caller.isClosedWithin(2_500)).isFalse();
             settleOn(Reach.ISOLATED);
             assertThat(caller.isClosedWithin(3_000)).isFalse();
@@ -80,6 +81,7 @@ class CutOffTest {
             throws IOException {
         try (RawCaller caller = new RawCaller(node, cutOff)) {
             caller.send(subscriptionTo(stream));
+            caller.awaitFirstMessages(1);
             assertThat(caller.isClosedWithin(2_500)).isFalse();
             settleOn(Reach.MINORITY);
 
@@ -111,6 +113,7 @@ class CutOffTest {
         try (RawCaller caller = new RawCaller(node, cutOff)) {
             caller.send(subscriptionTo("s"));
             caller.sendAsSecondCall(subscriptionTo("sound"));
+            caller.awaitFirstMessages(2);
             assertThat(caller.isClosedWithin(2_500)).isFalse();
 
             settleOn(Reach.ISOLATED);

@@ -29,8 +29,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -166,6 +168,17 @@ final class RawCaller implements AutoCloseable {
             answer(frame);
         }
         return new String(frame.payload, ISO_8859_1) + (frame.endsTheCall() ? "" : awaitEnd());
+    }
+
+    /** Waits until so many calls have each been sent a message. */
+    void awaitFirstMessages(int calls) throws IOException {
+        Set<Integer> answered = new HashSet<>();
+        while (answered.size() < calls) {
+            Frame frame = read();
+            if (frame.type == DATA) {
+                answered.add(frame.stream);
+            }
+        }
     }
 
     void awaitEndWithin(int millis) throws IOException {

@@ -11,7 +11,12 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StreamName;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -160,8 +165,21 @@ class KilledRestoreTest {
             restore.destroyForcibly().waitFor();
         }
 
-        assertThat(appendInHaste(cluster).toString()).contains("the restore of this stream has not finished");
+        assertThat(appendInHaste(cluster)).isNotInstanceOf(AppendResult.Appended.class);
+        assertThat(answerToOneAppend(cluster)).isInstanceOfSatisfying(Response.Failure.class, failure -> {
+            assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED);
+            assertThat(failure.message()).contains("the restore of this stream has not finished");
+        });
         assertThat(endOf(cluster)).isLessThan(ALL_EVENTS);
+    }
+
+    /** The Java client tries until its deadline, and has no reason to give if that catches an attempt on its way. */
+    private static Response answerToOneAppend(TestCluster cluster) throws IOException {
+        int epoch = cluster.blocking.describe("s").record().epoch();
+        EventBlock events = EventBlock.of(TestCluster.oneEvent());
+        try (RawCaller caller = new RawCaller(cluster.local.process("node-1"), null, "")) {
+            return caller.ask(new Request.Append(7, StreamName.of("s"), epoch, false, Request.ANY_POSITION, events));
+        }
     }
 
     private static AppendResult appendInHaste(TestCluster cluster) {

@@ -3,6 +3,9 @@ package io.streamlift.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.client.ClientCodec;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.net.Addresses;
 import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.Hello;
@@ -12,6 +15,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import javax.net.ssl.SSLContext;
@@ -93,6 +97,21 @@ final class RawCaller implements AutoCloseable {
         DataInputStream in = new DataInputStream(socket.getInputStream());
         in.skipNBytes(in.readLong() >>> Integer.SIZE);
         return socket;
+    }
+
+    /** Sends one request to the native port, and waits for its answer. */
+    Response ask(Request request) throws IOException {
+        Socket socket = greet();
+        socket.getOutputStream().write(Frames.wrap(ClientCodec.encodeRequests(List.of(request))));
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        while (true) {
+            for (Response response :
+                    ClientCodec.decodeResponses(in.readNBytes((int) (in.readLong() >>> Integer.SIZE)))) {
+                if (response.id() == request.id() && !(response instanceof Response.Deferred)) {
+                    return response;
+                }
+            }
+        }
     }
 
     /** The frame that opens a call. The method is given as {@code package.Service/Method}. */

@@ -3,10 +3,9 @@ package io.streamlift.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.condition.OS.LINUX;
 
+import io.streamlift.local.Ports;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,14 +38,13 @@ class StalledLogTest {
         Path pipe = dir.resolve("log");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        List<String> addresses = freeAddresses(3);
-        String registry = addresses.get(0);
-        String node = addresses.get(1);
+        String registry = freeAddress();
+        String node = freeAddress();
 
         try (RandomAccessFile unread = new RandomAccessFile(pipe.toFile(), "rw")) {
             unread.write(new byte[PIPE_BYTES]);
             start("registry", registry, pipe, "--listen " + registry + " --create");
-            start("node", registry, pipe, "--listen " + node + " --http " + addresses.get(2) + " --no-warm-up");
+            start("node", registry, pipe, "--listen " + node + " --http " + freeAddress() + " --no-warm-up");
 
             Cli.run("append chat/1 hello --timeout " + TestCluster.PATIENCE.toSeconds() + " --connect " + node)
                     .succeeded();
@@ -69,14 +67,7 @@ class StalledLogTest {
                 .start());
     }
 
-    private static List<String> freeAddresses(int count) throws IOException {
-        List<ServerSocket> held = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        }
-        for (ServerSocket socket : held) {
-            socket.close();
-        }
-        return held.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
+    private static String freeAddress() {
+        return "127.0.0.1:" + Ports.nextPair();
     }
 }
