@@ -7,7 +7,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>streamlift-backup</artifactId>
-  <description>Live backup, restore and import, over the Java client</description>
+  <description>Live backup, restore, import and the mirror, over the Java client</description>
 
   <properties>
     <aws.version>2.59.7</aws.version>
@@ -17,6 +17,11 @@
     <dependency>
       <groupId>io.streamlift</groupId>
       <artifactId>streamlift-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-feed</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -43,6 +43,12 @@
     </dependency>
     <dependency>
       <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-backup</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
       <artifactId>streamlift-kurrent</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -3,11 +3,11 @@ package io.streamlift.backup;
 import io.streamlift.protocol.stream.EventBlock;
 
 /** Finds where appends end among stored events. A page of a read may end anywhere, but a stream must not. */
-final class AppendEnds {
+public final class AppendEnds {
     private AppendEnds() {}
 
     /** How many of the first events make up whole appends of at most that size together. */
-    static int within(EventBlock events, int maxBytes) {
+    public static int within(EventBlock events, int maxBytes) {
         int whole = 0;
         for (int offset = 0, count = 1;
                 offset < events.sizeBytes() && events.after(offset) <= maxBytes;

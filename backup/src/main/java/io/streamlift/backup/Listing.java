@@ -4,6 +4,7 @@ import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -12,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The registry's records under a prefix, in name order, fetched a page at a time. The feed's own streams are left out. */
+/** The registry's records under a prefix, in name order, fetched a page at a time. The feed's own streams are left out, and a mirror's. */
 final class Listing {
     private Listing() {}
 
@@ -22,7 +23,7 @@ final class Listing {
                         Optional::isPresent,
                         page -> page.map(RegistryReply.Streams::resumeAfter).map(after -> page(client, prefix, after)))
                 .flatMap(page -> page.orElseThrow().streams().stream())
-                .filter(entry -> !FeedSetting.isMadeByAFeed(entry.stream()));
+                .filter(entry -> !FeedSetting.isMadeByAFeed(entry.stream()) && !Standby.owns(entry.stream()));
     }
 
     private static RegistryReply.Streams page(StreamliftClient client, String prefix, @Nullable StreamName after) {

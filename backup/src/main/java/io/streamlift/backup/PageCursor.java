@@ -12,7 +12,7 @@ import java.util.Optional;
  * the cursor stops at the end of a later append instead. Under a count it goes on until it has that many.
  * An empty page shows nothing, so the cursor then stops short.
  */
-final class PageCursor {
+public final class PageCursor {
     private static final int MAX_TIMES_OVERTAKEN = 100;
 
     private final StreamSource stream;
@@ -34,7 +34,7 @@ final class PageCursor {
     }
 
     /** An estimate of the size of the stream's events, on the high side. */
-    static int eventBytesOf(Response.Surveyed state) {
+    public static int eventBytesOf(Response.Surveyed state) {
         return (int) Math.min(
                 Limits.PAGE_BYTES,
                 Math.ceilDiv(state.bytes(), Math.max(1, state.nextPosition() - state.firstPosition())));

@@ -224,6 +224,10 @@ public final class Restore {
         }
         GoneIds gone = events.goneIds(saved, System.currentTimeMillis());
         ForcedRecovery last = isRenaming() ? ForcedRecovery.NONE : saved.recovery();
+        if (last.isStandby()) {
+            // What is restored from a standby is no standby.
+            last = last.givenUpAt(saved.nextPosition());
+        }
         ForcedRecovery uncut = gone.isEmpty() ? last : last.thenRestored(last.epoch() + 1, ForcedRecovery.NO_CUT, gone);
         if (isRenaming()) {
             return uncut;

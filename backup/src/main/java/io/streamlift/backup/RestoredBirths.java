@@ -11,20 +11,20 @@ import java.util.List;
  * far that has come. That floor is there because the clocks may all have been slow when the backup was made. A time that has yet to
  * come is a fast clock's.
  */
-final class RestoredBirths {
+public final class RestoredBirths {
     private final List<Birth> measured;
     private final long nowMillis;
     private long latestMillis;
     private long floorMillis;
     private long lastBirthMillis;
 
-    RestoredBirths(List<Birth> measured, long nowMillis) {
+    public RestoredBirths(List<Birth> measured, long nowMillis) {
         this.measured = measured;
         this.nowMillis = nowMillis;
     }
 
     /** Must be given all the events, in order. */
-    ImportedBirths next(long position, EventBlock events) {
+    public ImportedBirths next(long position, EventBlock events) {
         long beforeMillis = lastBirthMillis;
         List<Long> millis = new ArrayList<>(events.count());
         for (int i = 0, offset = 0; i < events.count(); i++, offset = events.after(offset)) {

@@ -56,7 +56,16 @@ public final class SettingsRestore {
                         .equals(await(client.view()).cluster())) {
             return false;
         }
-        SavedSettings saved = chosen.settings();
+        restore(chosen.settings(), generations, prefix);
+        return true;
+    }
+
+    /** The same, for what a mirror has saved of its source. */
+    public void run(SavedSettings saved) {
+        restore(saved, List.of(), "");
+    }
+
+    private void restore(SavedSettings saved, List<Generation> generations, String prefix) {
         attempt("the defaults for retention", () -> restoreDefaults(saved.defaults(), prefix));
         attempt("the default factors", () -> restoreFactors(saved.factors(), prefix));
         if (prefix.isEmpty() && saved.defaultFactor() != 0) {
@@ -70,7 +79,6 @@ public final class SettingsRestore {
                         () -> restoreTokens(withLaterRevocations(tokens, generations), saved.tokensMillis()));
             }
         }
-        return true;
     }
 
     /** Those with settings: first those with the newest tokens, and of these the newest. */

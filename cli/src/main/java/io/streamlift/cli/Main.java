@@ -6,6 +6,7 @@ import io.streamlift.cli.access.TokenCommand;
 import io.streamlift.cli.backup.BackupCommand;
 import io.streamlift.cli.backup.ExportCommand;
 import io.streamlift.cli.backup.ImportCommand;
+import io.streamlift.cli.backup.MirrorCommand;
 import io.streamlift.cli.cluster.ClusterCommand;
 import io.streamlift.cli.cluster.NodeCommand;
 import io.streamlift.cli.cluster.RegistryCommand;
@@ -67,6 +68,7 @@ public final class Main {
             StreamCommand.class,
             WaveCommand.class,
             BackupCommand.class,
+            MirrorCommand.class,
             ExportCommand.class,
             ImportCommand.class,
             NodeCommand.class,
@@ -85,6 +87,7 @@ public final class Main {
             "certs status",
             "cluster versions",
             "feed status",
+            "mirror status",
             "node list",
             "stream info",
             "stream list",

@@ -15,7 +15,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** How a node's gateway and the feed drive a client. It is no part of the API for applications, and may change in any release. */
+/** How a node's gateway, the feed and the mirror drive a client. It is no part of the API for applications, and may change in any release. */
 public final class ClientHooks {
     private ClientHooks() {}
 

@@ -12,15 +12,15 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Gives a core its ticks, on the I/O thread of its client. */
-final class Ticker {
+/** Gives a core its ticks, on the I/O thread of its client. It is no part of the API for applications. */
+public final class Ticker {
     /** Once it has stopped, it drops what it is given. */
     private final ScheduledExecutorService timer = new ScheduledThreadPoolExecutor(
             1, daemons("streamlift-feed-timer"), new ThreadPoolExecutor.DiscardPolicy());
 
     private final StreamliftClient client;
 
-    Ticker(StreamliftClient client) {
+    public Ticker(StreamliftClient client) {
         this.client = client;
     }
 
@@ -32,7 +32,7 @@ final class Ticker {
         };
     }
 
-    Driver driverOf(ClientCore core) {
+    public Driver driverOf(ClientCore core) {
         return new Driver(
                 core, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), new SecureRandom(), this::after);
     }
@@ -58,7 +58,7 @@ final class Ticker {
         var unused = timer.scheduleWithFixedDelay(post, 0, periodMillis, TimeUnit.MILLISECONDS);
     }
 
-    void stop() {
+    public void stop() {
         timer.shutdown();
     }
 }

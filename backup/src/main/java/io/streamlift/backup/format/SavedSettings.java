@@ -24,7 +24,7 @@ public record SavedSettings(
         long tokensMillis) {
     public static final SavedSettings NONE = new SavedSettings(0, 0, List.of(), List.of(), null, 0);
 
-    static SavedSettings read(WireReader in) {
+    public static SavedSettings read(WireReader in) {
         return new SavedSettings(
                 in.varint(),
                 in.varlong(),
@@ -34,7 +34,7 @@ public record SavedSettings(
                 in.varlong());
     }
 
-    void write(WireWriter out) {
+    public void write(WireWriter out) {
         out.varint(defaultFactor);
         out.varint(graceMillis);
         out.list(defaults, RetentionDefault::write);

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Shows a transfer's progress and failures on standard error, and its totals on standard output. */
 final class ProgressReport implements AutoCloseable {
@@ -17,10 +18,14 @@ final class ProgressReport implements AutoCloseable {
             Thread.ofPlatform().daemon().factory());
 
     ProgressReport(Output output) {
+        this(output, ProgressReport::inWords);
+    }
+
+    ProgressReport(Output output, Function<Progress.Counts, String> soFar) {
         this.output = output;
         progress = new Progress(output::warn);
         var _ = timer.scheduleAtFixedRate(
-                () -> output.warn("So far: " + inWords(progress.counts())),
+                () -> output.warn("So far: " + soFar.apply(progress.counts())),
                 EVERY_SECONDS,
                 EVERY_SECONDS,
                 TimeUnit.SECONDS);

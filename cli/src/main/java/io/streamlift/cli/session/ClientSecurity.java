@@ -30,6 +30,9 @@ public final class ClientSecurity {
     @Nullable
     Path tokenFile;
 
+    @Nullable
+    String tokenInEnvironment = System.getenv("STREAMLIFT_TOKEN");
+
     public Credentials credentials() {
         return withAnyToken(tls == null ? Credentials.NONE : Credentials.following(Tls.load(tls)));
     }
@@ -41,7 +44,7 @@ public final class ClientSecurity {
 
     private Credentials withAnyToken(Credentials credentials) {
         try {
-            String token = tokenFile != null ? TextFiles.read(tokenFile) : System.getenv("STREAMLIFT_TOKEN");
+            String token = tokenFile != null ? TextFiles.read(tokenFile) : tokenInEnvironment;
             boolean none = token == null || (token.isEmpty() && tokenFile == null);
             return none
                     ? credentials

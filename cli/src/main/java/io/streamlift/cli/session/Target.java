@@ -40,6 +40,19 @@ public final class Target {
 
     private final Changes changes = new Changes();
 
+    /** For a command that names two clusters. It takes nothing from the environment, which may hold the other's token. */
+    public static Target of(
+            @Nullable Path dir, @Nullable List<String> seeds, @Nullable Path tls, @Nullable Path tokenFile) {
+        Target target = new Target();
+        target.dir = dir;
+        target.seeds = seeds;
+        target.security = new ClientSecurity();
+        target.security.tls = tls;
+        target.security.tokenFile = tokenFile;
+        target.security.tokenInEnvironment = null;
+        return target;
+    }
+
     /** Whether any of this command's connections has changed the cluster. */
     public boolean hasChanged() {
         return changes.haveBeenMade();

@@ -111,6 +111,11 @@ final class ConfirmResetCommand implements Callable<Integer> {
     }
 
     private Confirmation confirm(Session session, StreamEntry stream) {
+        if (stream.record().recovery().isStandby()
+                && !stream.record().retention().deleted()) {
+            return new Confirmation(
+                    stream.stream().toString(), false, "it is a mirror's copy. Run `streamlift mirror promote` first");
+        }
         try {
             Response.Surveyed unfinished = surveyIfUnfinished(session, stream.stream(), stream.record());
             String note =

@@ -15,6 +15,7 @@ final class AppendCall extends StreamCall {
     private final EventBlock events;
     private final long importMillis;
     private final ImportedBirths births;
+    private final int onlyInEpoch;
 
     AppendCall(
             StreamName stream,
@@ -22,6 +23,7 @@ final class AppendCall extends StreamCall {
             EventBlock events,
             long importMillis,
             ImportedBirths births,
+            int onlyInEpoch,
             long deadlineMillis,
             Consumer<Response> caller) {
         super(stream, deadlineMillis, caller);
@@ -29,11 +31,13 @@ final class AppendCall extends StreamCall {
         this.events = events;
         this.importMillis = importMillis;
         this.births = births;
+        this.onlyInEpoch = onlyInEpoch;
     }
 
     @Override
     Request attempt(Link link, long id) {
-        return new Request.Append(id, stream, route.epoch(), insist, expected, events, importMillis, births);
+        int epoch = Math.max(route.epoch(), onlyInEpoch);
+        return new Request.Append(id, stream, epoch, insist, expected, events, importMillis, births, onlyInEpoch);
     }
 
     @Override

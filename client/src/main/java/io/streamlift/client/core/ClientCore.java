@@ -63,8 +63,22 @@ public final class ClientCore {
             ImportedBirths births,
             long timeoutMillis,
             Consumer<Response> to) {
+        append(stream, expected, events, importMillis, births, 0, timeoutMillis, to);
+    }
+
+    /** The same, for an import that fails as invalid unless the stream's record has that epoch. */
+    public void append(
+            StreamName stream,
+            long expected,
+            EventBlock events,
+            long importMillis,
+            ImportedBirths births,
+            int onlyInEpoch,
+            long timeoutMillis,
+            Consumer<Response> to) {
         long now = transport.nowMillis();
-        Call call = new AppendCall(stream, expected, events, importMillis, births, deadline(now, timeoutMillis), to);
+        Call call = new AppendCall(
+                stream, expected, events, importMillis, births, onlyInEpoch, deadline(now, timeoutMillis), to);
         call.patient = patient;
         call.user = user;
         call.consent = consent;

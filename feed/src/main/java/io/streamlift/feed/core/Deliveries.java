@@ -33,6 +33,7 @@ final class Deliveries implements Pacer.Queue {
 
     private final Driver driver;
     private final Handler handler;
+    private final @Nullable NoticeHandler notices;
     private final int maxSteps;
     private final Pacer pacer;
     private final WorkerMemory memory;
@@ -54,6 +55,7 @@ final class Deliveries implements Pacer.Queue {
     Deliveries(WorkerContext worker, Runnable roomMade) {
         driver = worker.driver();
         handler = worker.handler();
+        notices = worker.notices();
         maxSteps = worker.maxSteps();
         pacer = worker.pacer();
         memory = worker.memory();
@@ -184,6 +186,8 @@ final class Deliveries implements Pacer.Queue {
         void begin() {
             if (rest.isEmpty()) {
                 end(false);
+            } else if (notices != null && (rest.recovers() || rest.truncates() || rest.from() >= backlog.next())) {
+                notices.catchUp(rest, wasParked, this::caughtUp);
             } else if (rest.recovers()) {
                 // A late repeat voids events that were announced after it, so all up to the present end must come
                 // again.
@@ -220,6 +224,16 @@ final class Deliveries implements Pacer.Queue {
                     end(true);
                 }
             });
+        }
+
+        private void caughtUp(boolean succeeded, int pageBytes) {
+            memory.sawPage(pageBytes);
+            if (succeeded) {
+                backlog.recovered(rest, 0);
+                backlog.truncated(rest.firstKept());
+                backlog.reached(rest, rest.toExclusive());
+            }
+            end(!succeeded);
         }
 
         private void takeRepeat() {

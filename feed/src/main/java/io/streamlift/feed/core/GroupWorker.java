@@ -83,7 +83,8 @@ public final class GroupWorker {
         };
         memory = new WorkerMemory(room, group.window());
         int maxSteps = Math.max(1, group.window() / feed.partitions());
-        context = new WorkerContext(driver, feed, handler, maxSteps, vouches, new Pacer(driver), memory);
+        NoticeHandler notices = application instanceof NoticeHandler own ? own : null;
+        context = new WorkerContext(driver, feed, handler, notices, maxSteps, vouches, new Pacer(driver), memory);
         self = driver.newOwner();
         shares = IntStream.range(0, feed.partitions()).mapToObj(Share::new).toList();
         balanceDueMillis = driver.nowMillis() + BALANCE_MILLIS;
@@ -125,6 +126,17 @@ public final class GroupWorker {
         return (int) shares.stream()
                 .filter(share -> share.reader != null || share.awaitedBytes > 0)
                 .count();
+    }
+
+    /** Makes one attempt to take each partition, for a worker that knows that the group's others have ended. */
+    public void takeAll() {
+        shares.forEach(share -> share.lease.steal());
+    }
+
+    /** Whether this worker has handled all notices of the partition before that position, of which the last was stored at that time. */
+    public boolean hasHandled(int partition, long end, long storedMillis) {
+        PartitionReader reader = shares.get(partition).reader;
+        return reader != null && reader.hasHandled(end, storedMillis);
     }
 
     /** Hands over nothing more, and makes one attempt to save each checkpoint and free each lease. */
@@ -234,7 +246,8 @@ public final class GroupWorker {
                             answer -> {
                                 seekingStart = false;
                                 if (answer instanceof Response.Retained kept && lease.isNew()) {
-                                    long cursor = group.fromStart() ? kept.firstPosition() : kept.nextPosition();
+                                    long start = context.notices() == null ? kept.firstPosition() : 0;
+                                    long cursor = group.fromStart() ? start : kept.nextPosition();
                                     lease.take(new GroupCheckpoint(
                                                     group.prefix(), cursor, List.of(), Long.MAX_VALUE, vouchesAtStart)
                                             .encode());

@@ -84,6 +84,10 @@ final class PartitionReader {
         return deliveries.isIdle();
     }
 
+    boolean hasHandled(long end, long storedMillis) {
+        return cursor >= end && deliveries.oldestMillis() > storedMillis;
+    }
+
     void forgetFinished() {
         deliveries.forgetFinished();
     }

@@ -3,6 +3,7 @@ package io.streamlift.gateway.access;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.GoodBackup;
@@ -273,6 +274,9 @@ public final class Caller {
         if (right == Right.OPERATE) {
             return denial("has no admin right on " + where + OR_OPERATE);
         }
+        if (Standby.owns(utf8(stream)) && (right != Right.READ || Standby.holdsTokens(utf8(stream)))) {
+            return denial("has no admin right on the whole cluster, which " + where + " needs");
+        }
         if (right != Right.READ && FeedSetting.isForNodes(utf8(stream))) {
             return denial("may not change '" + stream + "', since no token may write the feed");
         }
@@ -301,6 +305,9 @@ public final class Caller {
     }
 
     private boolean may(Right right, byte[] stream) {
+        if (Standby.owns(stream) && right != Right.OPERATE && (right != Right.READ || Standby.holdsTokens(stream))) {
+            return isClusterAdmin();
+        }
         if (right == Right.READ || right == Right.OPERATE) {
             return holds(right, stream);
         }

@@ -19,6 +19,8 @@ final class Admission {
     /** A new condition takes a new verdict, and {@link Appends} fails the static checks until it answers that. */
     enum Verdict {
         ADMITTED,
+        WRONG_EPOCH,
+        ON_STANDBY,
         RESTORE_UNFINISHED,
         WRONG_POSITION,
         CANNOT_ERASE_YET,
@@ -33,6 +35,13 @@ final class Admission {
 
     /** Judges an append to a log that ends there. It changes nothing, since one append may be judged twice. */
     static Verdict judge(LeaderContext shard, StreamRecord record, long end, Request.Append append) {
+        if (append.onlyInEpoch() != 0 && append.onlyInEpoch() != record.epoch()) {
+            return Verdict.WRONG_EPOCH;
+        }
+        // Only a mirror names an epoch.
+        if (record.recovery().isStandby() && append.onlyInEpoch() == 0) {
+            return Verdict.ON_STANDBY;
+        }
         // Before the position, since the end of half a stream is no answer to a writer's condition.
         if (record.recovery().isUnfinishedAt(end) && !append.isImport() && shard.membership.hasFourthVersion()) {
             return Verdict.RESTORE_UNFINISHED;

@@ -31,6 +31,7 @@ final class Validation {
             case Request.Append append when append.events().count() == 0 -> "an append needs at least one event";
             case Request.Append append when append.expected() < Request.ANY_POSITION -> "positions count from 0";
             case Request.Append append when append.isImport() -> problemWithImport(append);
+            case Request.Append append when append.onlyInEpoch() != 0 -> "only an import can name an epoch";
             case Request.Append append when append.isErasure() -> problemWithErasure(append);
             case Request.Append append
             when repeatsAnId(append.events()) -> "the events of an append need different ids";

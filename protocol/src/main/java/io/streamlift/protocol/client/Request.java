@@ -63,6 +63,7 @@ public sealed interface Request {
      * @param importMillis 0, or for an import the sender's time of day. An import's events keep their own times, and their ages count
      *     from those. It needs a position, by which alone its retry is recognised
      * @param births from when an import's ages count instead, if the sender knows better. The second release does not take them
+     * @param onlyInEpoch 0, or for an import the epoch that the stream's record must have. It needs the fourth cluster version
      */
     record Append(
             long id,
@@ -72,10 +73,11 @@ public sealed interface Request {
             long expected,
             EventBlock events,
             long importMillis,
-            ImportedBirths births)
+            ImportedBirths births,
+            int onlyInEpoch)
             implements Routed {
         public Append(long id, StreamName stream, int epoch, boolean insist, long expected, EventBlock events) {
-            this(id, stream, epoch, insist, expected, events, 0, ImportedBirths.NONE);
+            this(id, stream, epoch, insist, expected, events, 0, ImportedBirths.NONE, 0);
         }
 
         public boolean isImport() {

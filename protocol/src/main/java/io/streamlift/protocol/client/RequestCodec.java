@@ -44,6 +44,9 @@ final class RequestCodec {
     /** An append or an import with marked events. A node of an earlier release would store those without their marks, so it must not read this. */
     private static final int MARKED = 62;
 
+    /** As {@link #MARKED}, with the epoch that the import is meant for. */
+    private static final int IMPORT_IN_EPOCH = 38;
+
     private static final int ASK_WIPED = 63;
     private static final int ASK_VERSION = 64;
     private static final int COLLECT = 70;
@@ -86,19 +89,20 @@ final class RequestCodec {
 
     static void write(Request request, WireWriter out) {
         if (request instanceof Request.Append append) {
-            int kind = append.events().hasMarks()
-                    ? MARKED
-                    : !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
+            int kind = kindOf(append);
             writeRouted(kind, append, 0, append.expected(), out);
             append.events().write(out);
             if (kind != APPEND) {
                 out.varint(append.importMillis());
             }
-            if (kind == MARKED) {
+            if (kind == MARKED || kind == IMPORT_IN_EPOCH) {
                 out.bool(!append.births().isEmpty());
             }
             if (!append.births().isEmpty()) {
                 append.births().write(out);
+            }
+            if (kind == IMPORT_IN_EPOCH) {
+                out.varint(append.onlyInEpoch());
             }
         } else if (request instanceof Request.Read read) {
             writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
@@ -185,6 +189,16 @@ final class RequestCodec {
         }
     }
 
+    private static int kindOf(Request.Append append) {
+        if (append.onlyInEpoch() != 0) {
+            return IMPORT_IN_EPOCH;
+        }
+        if (append.events().hasMarks()) {
+            return MARKED;
+        }
+        return !append.births().isEmpty() ? IMPORT_WITH_BIRTHS : append.isImport() ? IMPORT : APPEND;
+    }
+
     static Request read(WireReader in) {
         int kind = in.u8();
         long id = in.varlong();
@@ -192,6 +206,7 @@ final class RequestCodec {
             case APPEND,
                     IMPORT,
                     IMPORT_WITH_BIRTHS,
+                    IMPORT_IN_EPOCH,
                     MARKED,
                     READ,
                     SUBSCRIBE,
@@ -288,14 +303,20 @@ final class RequestCodec {
         int flags = in.u8();
         boolean insist = (flags & INSIST) != 0;
         long position = (flags & HAS_POSITION) != 0 ? in.varlong() : Request.END;
-        if (kind == APPEND || kind == IMPORT || kind == IMPORT_WITH_BIRTHS || kind == MARKED) {
+        if (kind == APPEND
+                || kind == IMPORT
+                || kind == IMPORT_WITH_BIRTHS
+                || kind == MARKED
+                || kind == IMPORT_IN_EPOCH) {
             byte[] events = in.bytes();
             long importMillis = kind == APPEND ? 0 : in.varlong();
-            ImportedBirths births = kind == IMPORT_WITH_BIRTHS || (kind == MARKED && in.bool())
-                    ? ImportedBirths.read(in, events.length / EventBlock.HEADER_BYTES)
-                    : ImportedBirths.NONE;
+            ImportedBirths births =
+                    kind == IMPORT_WITH_BIRTHS || ((kind == MARKED || kind == IMPORT_IN_EPOCH) && in.bool())
+                            ? ImportedBirths.read(in, events.length / EventBlock.HEADER_BYTES)
+                            : ImportedBirths.NONE;
+            int onlyInEpoch = kind == IMPORT_IN_EPOCH ? in.varint() : 0;
             return new Request.Append(
-                    id, name(id, name), epoch, insist, position, events(id, events), importMillis, births);
+                    id, name(id, name), epoch, insist, position, events(id, events), importMillis, births, onlyInEpoch);
         }
         int amount = in.varint();
         if (kind == RETAIN || kind == RETAIN_EXCLUSIVE || kind == RETAIN_WITH_METADATA) {

@@ -25,6 +25,9 @@ public record ForcedRecovery(
     /** Beyond every position. */
     public static final long NO_CUT = Long.MAX_VALUE;
 
+    /** The cut of a restore that no stream can finish, which is what a mirror makes of its standby's streams. */
+    public static final long STANDBY_CUT = NO_CUT - 3;
+
     public static final ForcedRecovery NONE = new ForcedRecovery(0, 0);
 
     /** How many recoveries are remembered with their ends. */
@@ -129,6 +132,11 @@ public record ForcedRecovery(
      */
     public boolean isUnfinishedAt(long streamEnd) {
         return awaitsReset() && (streamEnd < unconfirmedCut || (cut != NO_CUT && streamEnd < cut));
+    }
+
+    /** Whether the stream takes events only from a mirror. Promoting it is {@linkplain #givenUpAt giving up} that restore. */
+    public boolean isStandby() {
+        return cut == STANDBY_CUT;
     }
 
     /** The restore that a record must {@linkplain #taking take} for none of its cuts to lie beyond the end of its stream. */

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.feed;
 
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -71,7 +72,7 @@ public record FeedSetting(long id, int partitions) {
     }
 
     public boolean announces(StreamName stream) {
-        return isOn() && !owns(stream);
+        return isOn() && !owns(stream) && !Standby.owns(stream);
     }
 
     /** It goes by the stream's slot, so no move changes it. */

@@ -91,7 +91,9 @@ public final class StreamReports {
         }
         Shape shape = Shape.of(row);
         List<String> reasons = new ArrayList<>();
-        if (record.recovery().awaitsReset()) {
+        if (record.recovery().isStandby() && !record.retention().deleted()) {
+            reasons.add("it takes events only from a mirror, until `streamlift mirror promote`");
+        } else if (record.recovery().awaitsReset() && !record.recovery().isStandby()) {
             reasons.add("since its " + (record.recovery().isRestore() ? "restore" : "recovery")
                     + ", a tail from a bare position beyond "
                     + record.recovery().unconfirmedCut() + " is refused until `streamlift stream confirm-reset`");

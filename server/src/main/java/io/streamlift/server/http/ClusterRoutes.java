@@ -10,6 +10,8 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -147,11 +149,12 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     CompletableFuture<Reply> metrics() {
         CompletableFuture<Optional<List<GroupStatus>>> groups = feedGroups();
+        CompletableFuture<Optional<MirrorReport>> mirror = mirrorReport();
         CompletableFuture<ClusterReport> report = admin().report();
         CompletableFuture<List<WaveStatus>> waves = admin().waves();
         CompletableFuture<ClusterVersions> versions = admin().versions();
         CompletableFuture<List<GoodBackup>> backups = admin().backups();
-        return CompletableFuture.allOf(report, waves, versions, backups, groups)
+        return CompletableFuture.allOf(report, waves, versions, backups, groups, mirror)
                 .thenApplyAsync(
                         _ -> ClusterMetrics.of(
                                 report.join(),
@@ -160,7 +163,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
                                 backups.join().stream()
                                         .filter(caller::mayKnowOf)
                                         .toList(),
-                                groups.join()),
+                                groups.join(),
+                                mirror.join()),
                         request.thread())
                 .exceptionally(_ -> ClusterMetrics.unanswered())
                 .thenApply(text -> Reply.ok(Exposition.CONTENT_TYPE, text));
@@ -173,6 +177,18 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
                 .thenCompose(feed -> GroupStatus.all(asker, feed.setting()))
                 .orTimeout(FEED_DEADLINE.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty());
+    }
+
+    /** Empty unless this cluster is a standby, and its last report can be read in time. */
+    private CompletableFuture<Optional<MirrorReport>> mirrorReport() {
+        return client.withDeadline(FEED_DEADLINE)
+                .readBackward(Standby.REPORTS.toString(), StreamliftClient.END, 1)
+                .thenApply(last -> last.stream()
+                        .map(stored ->
+                                MirrorReport.of(stored.event()).after(System.currentTimeMillis() - stored.timeMillis()))
+                        .filter(mirror -> mirror.phase().isMirroring())
+                        .findFirst())
                 .exceptionally(_ -> Optional.empty());
     }
 

@@ -138,7 +138,8 @@ public record ReplicaReport(
                 .flatMap(replica -> Stream.ofNullable(replica.end))
                 .reduce(Math::max)
                 .map(end -> Math.max(end, record.retention().firstPosition()))
-                .filter(record.recovery()::isUnfinishedAt)
+                .filter(end -> record.recovery().isUnfinishedAt(end)
+                        && !record.recovery().isStandby())
                 .ifPresent(end -> reasons.addFirst("its restore has only reached position " + end
                         + ", so it takes no appends: let `streamlift backup restore` end or run it again,"
                         + " or give up its other events with `streamlift stream confirm-reset --give-up-restore`"));

@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.streamlift.client.ClusterReport;
 import io.streamlift.feed.GroupStatus;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterStatus.NodeStatus;
 import io.streamlift.protocol.registry.GoodBackup;
@@ -28,13 +29,14 @@ public final class ClusterMetrics {
         return begin(false).bytes();
     }
 
-    /** {@code groups} are those of the feed, or empty if they could not be read. */
+    /** {@code groups} are those of the feed, or empty if they could not be read. Only a standby has a {@code mirror}. */
     public static byte[] of(
             ClusterReport report,
             List<WaveStatus> waves,
             int clusterVersion,
             List<GoodBackup> backups,
-            Optional<List<GroupStatus>> groups) {
+            Optional<List<GroupStatus>> groups,
+            Optional<MirrorReport> mirror) {
         ClusterStatus status = report.status();
         Exposition out = begin(true);
         out.value(
@@ -66,6 +68,7 @@ public final class ClusterMetrics {
                 "Whether the progress of the feed's groups could be read. It is 1 if the feed is off.",
                 oneIf(groups.isPresent()));
         addGroups(out, groups.orElse(List.of()));
+        mirror.ifPresent(last -> addMirror(out, last));
         return out.bytes();
     }
 
@@ -171,6 +174,25 @@ public final class ClusterMetrics {
                 groups,
                 labels,
                 GroupStatus::unfinishedStreams);
+    }
+
+    private static void addMirror(Exposition out, MirrorReport report) {
+        out.value(
+                PREFIX + "mirror_lag_seconds",
+                "How long ago the source's feed last had no news that this standby lacks. It grows while the mirror is down.",
+                report.lagMillis() / 1e3);
+        out.value(
+                PREFIX + "mirror_sweep_lag_seconds",
+                "The same for limits, metadata and streams without events, which the feed does not announce.",
+                report.sweptMillis() / 1e3);
+        out.value(
+                PREFIX + "mirror_copying",
+                "Whether the mirror has yet to finish a copy of all streams.",
+                oneIf(report.phase() == MirrorReport.Phase.COPYING));
+        out.value(
+                PREFIX + "mirror_diverged_streams",
+                "Streams of this standby that cannot be made equal to their sources. It counts to 100.",
+                report.count(true));
     }
 
     private static int oneIf(boolean holds) {

@@ -67,7 +67,7 @@ class ArchitectureTest {
         mayUse("kurrent", "gateway", "protocol", "client");
         mayUse("server", "feed", "kurrent", "gateway", "protocol", "client", "storage", "registry", "node");
         mayUse("sim", "feed", "protocol", "client", "storage", "registry", "node");
-        mayUse("backup", "protocol", "client");
+        mayUse("backup", "protocol", "client", "feed");
         mayUse("authority", "protocol");
         mayUse("local", "protocol", "client", "authority");
         mayUse("workload", "protocol", "client", "feed", "local", "registry\\.link");
@@ -109,13 +109,14 @@ class ArchitectureTest {
     }
 
     @Test
-    void onlyTheGatewayTheFeedAndTheNodesProcessUseTheClientsHooks() {
+    void onlyTheGatewayTheFeedTheMirrorAndTheNodesProcessUseTheClientsHooks() {
         noClasses()
                 .that()
                 .resideOutsideOfPackages(
                         "io.streamlift.client..",
                         "io.streamlift.gateway..",
                         "io.streamlift.feed",
+                        "io.streamlift.backup.mirror",
                         "io.streamlift.server")
                 .should()
                 .dependOnClassesThat()

@@ -389,7 +389,9 @@ public final class SimStream {
         boolean existed = record.exists();
         record = changed;
         changed.nodes().stream().mapToObj(cluster::machineOf).forEach(holders::add);
-        if (existed) {
+        if (!cluster.checksRetentions()) {
+            history.keeping().restoredWith(changed.retention());
+        } else if (existed) {
             history.keeping().recorded(changed.retention());
         } else if (FeedSetting.owns(name)) {
             history.keeping().restoredWith(changed.retention());

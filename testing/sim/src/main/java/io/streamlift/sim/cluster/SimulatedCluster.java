@@ -64,6 +64,7 @@ public final class SimulatedCluster {
     private @Nullable SimFeed feed;
     private int heals;
     private boolean cachesAreFull;
+    private boolean checksRetentions = true;
     private int idPrintBits = Long.SIZE;
     private boolean relaysRegistryTraffic;
 
@@ -130,6 +131,15 @@ public final class SimulatedCluster {
     /** Nodes that start from now on keep only so many bits of each event id, so that new ids often look like old ones. */
     public void shortenIdPrints(int bits) {
         idPrintBits = bits;
+    }
+
+    /** For a scenario whose changes of retention no history sees, and that checks them itself. */
+    void trustRetentions() {
+        checksRetentions = false;
+    }
+
+    boolean checksRetentions() {
+        return checksRetentions;
     }
 
     int idPrintBits() {

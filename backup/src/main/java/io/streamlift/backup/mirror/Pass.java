@@ -1,0 +1,145 @@
+package io.streamlift.backup.mirror;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over the source's streams. A <i>copy</i> checks every stream, and so makes up for any news that the feed did not bring. A
+ * <i>sweep</i> checks only those whose records differ or that have metadata, since the feed never announces those changes.
+ */
+final class Pass {
+    private static final int STREAMS_AT_ONCE_IN_COPY = 512;
+
+    /** A sweep is not paced, since it would then hold up the feed's news of the streams that it checks. */
+    private static final int STREAMS_AT_ONCE_IN_SWEEP = 32;
+
+    private static final long RETRY_MILLIS = 1_000;
+
+    private final MirrorContext context;
+    private final Streams streams;
+    private final boolean isCopy;
+    private final Walk walk;
+    private boolean stopped;
+
+    private Pass(MirrorContext context, Streams streams, boolean isCopy, @Nullable StreamName after) {
+        this.context = context;
+        this.streams = streams;
+        this.isCopy = isCopy;
+        walk = new Walk(isCopy ? STREAMS_AT_ONCE_IN_COPY : STREAMS_AT_ONCE_IN_SWEEP, after, this::pageAfter);
+    }
+
+    static Pass copy(MirrorContext context, Streams streams, @Nullable StreamName after) {
+        return new Pass(context, streams, true, after);
+    }
+
+    static Pass sweep(MirrorContext context, Streams streams) {
+        return new Pass(context, streams, false, null);
+    }
+
+    static boolean isMirrored(StreamName stream) {
+        return !FeedSetting.isMadeByAFeed(stream) && !Standby.owns(stream);
+    }
+
+    /** Ends with true once each stream has been checked or is among the problems. It waits out every failure that can pass. */
+    CompletableFuture<Boolean> run() {
+        return walk.run();
+    }
+
+    void stop() {
+        stopped = true;
+        walk.stop();
+    }
+
+    @Nullable
+    StreamName doneThrough() {
+        return walk.doneThrough();
+    }
+
+    private CompletableFuture<Walk.Page> pageAfter(@Nullable StreamName after) {
+        return context.source()
+                .list(context.prefix(), after)
+                .thenCompose(page -> plan(after, page))
+                .exceptionallyCompose(failure -> MirrorException.kindOf(failure) == MirrorException.Kind.PASSING
+                        ? later(() -> pageAfter(after))
+                        : failedFuture(failure));
+    }
+
+    private CompletableFuture<Walk.Page> plan(@Nullable StreamName after, RegistryReply.Streams page) {
+        List<StreamEntry> listed = page.streams().stream()
+                .filter(each -> isMirrored(each.stream()))
+                .toList();
+        if (listed.isEmpty()) {
+            return completedFuture(new Walk.Page(List.of(), page.resumeAfter()));
+        }
+        CompletableFuture<Map<StreamName, StreamRecord>> copies = isCopy
+                ? completedFuture(Map.of())
+                : recordsOnStandby(after, listed.getLast().stream(), new HashMap<>());
+        return withMetadata(listed).thenCombine(copies, (described, held) -> {
+            List<Supplier<CompletableFuture<?>>> tasks = new ArrayList<>();
+            for (StreamEntry each : listed) {
+                boolean hasMetadata = described.contains(each.stream());
+                StreamRecord copy = held.get(each.stream());
+                if (copy == null || hasMetadata || !StandbyRecords.agree(each.record(), copy)) {
+                    tasks.add(() -> check(each.stream(), hasMetadata));
+                }
+            }
+            return new Walk.Page(tasks, page.resumeAfter());
+        });
+    }
+
+    private CompletableFuture<Set<StreamName>> withMetadata(List<StreamEntry> listed) {
+        var request = new AdminRequest.FindMetadata(
+                listed.stream().map(StreamEntry::stream).toList());
+        return context.source()
+                .ask(request, RegistryReply.Streams.class)
+                .thenApply(found ->
+                        found.streams().stream().map(StreamEntry::stream).collect(Collectors.toSet()));
+    }
+
+    private CompletableFuture<Map<StreamName, StreamRecord>> recordsOnStandby(
+            @Nullable StreamName after, StreamName last, Map<StreamName, StreamRecord> found) {
+        return context.standby().list(context.prefix(), after).thenCompose(page -> {
+            page.streams().forEach(each -> found.put(each.stream(), each.record()));
+            StreamName reached = page.resumeAfter();
+            return reached == null || reached.compareTo(last) >= 0
+                    ? completedFuture(found)
+                    : recordsOnStandby(reached, last, found);
+        });
+    }
+
+    /** A stream that fails is left to the problems if they have room for it. */
+    private CompletableFuture<Boolean> check(StreamName stream, boolean withMetadata) {
+        return streams.check(stream, withMetadata, isCopy)
+                .thenCompose(outcome -> outcome.isSettled() || outcome.isNoted()
+                        ? completedFuture(true)
+                        : later(() -> check(stream, withMetadata)));
+    }
+
+    /** Never completes if the pass has been stopped by then. */
+    private <T> CompletableFuture<T> later(Supplier<CompletableFuture<T>> step) {
+        CompletableFuture<Boolean> due = new CompletableFuture<>();
+        context.driver().timer().after(RETRY_MILLIS, () -> {
+            if (!stopped) {
+                due.complete(true);
+            }
+        });
+        return due.thenCompose(_ -> step.get());
+    }
+}

@@ -1,0 +1,153 @@
+package io.streamlift.backup.mirror;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.MirrorReport.Phase;
+import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a standby a cluster of its own, as if it had been restored from a backup. It needs neither the source nor the mirror, and may be
+ * repeated after any step.
+ *
+ * <pre>
+ *   report PROMOTING -> mark the prefix as restored -> open the mark -> open each stream at its end -> report PROMOTED
+ * </pre>
+ *
+ * <p>Once the mark is open, the registry creates no stream for a mirror. So the listing after that has every stream that one could change.
+ */
+public final class Promotion {
+    private static final int STREAMS_AT_ONCE = 2_048;
+    private static final int MAX_ATTEMPTS = 10;
+
+    /** Is told of each stream. */
+    public interface Listener {
+        void opened(StreamName stream);
+
+        void failed(StreamName stream, String reason);
+    }
+
+    private final Cluster standby;
+    private final Reports reports;
+    private final LongSupplier timeOfDay;
+
+    public Promotion(Link standby, RandomGenerator random, LongSupplier timeOfDay) {
+        this.standby = Cluster.standby(standby);
+        this.timeOfDay = timeOfDay;
+        reports = new Reports(this.standby, random);
+    }
+
+    /** Tells the mirror to stop, and gives what it last knew. Only the cluster's admin is told the lineage, and may go on. */
+    public CompletableFuture<MirrorReport> begin(boolean acceptsIncomplete) {
+        return reports.last()
+                .thenCompose(_ -> standby.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class))
+                .thenCompose(_ -> reach(Phase.PROMOTING, acceptsIncomplete));
+    }
+
+    /** Completes once each stream has been opened or has failed. */
+    public CompletableFuture<Boolean> openStreams(String prefix, Listener listener) {
+        return openMark(prefix)
+                .thenCompose(_ -> new Walk(STREAMS_AT_ONCE, null, after -> pageAfter(after, listener)).run());
+    }
+
+    /** For when no stream has failed. */
+    public CompletableFuture<MirrorReport> finish() {
+        return reach(Phase.PROMOTED, true);
+    }
+
+    private CompletableFuture<MirrorReport> reach(Phase phase, boolean acceptsIncomplete) {
+        return reports.last().thenCompose(stored -> {
+            MirrorReport last = stored.report().after(timeOfDay.getAsLong() - stored.timeMillis());
+            if (last.phase().compareTo(phase) >= 0) {
+                return completedFuture(last);
+            }
+            if (last.phase() == Phase.COPYING && !acceptsIncomplete) {
+                throw MirrorException.fatal("the mirror has not finished its copy of all streams, so any of them may be"
+                        + " missing or far behind. If the source is gone for good, give --accept-incomplete");
+            }
+            return reports.append(stored.end(), last.in(phase))
+                    .thenCompose(isStored -> isStored ? completedFuture(last) : reach(phase, acceptsIncomplete));
+        });
+    }
+
+    /** The source may have had streams that the standby lacks. The mark is created if need be, or a mirror that is starting could do so. */
+    private CompletableFuture<Boolean> openMark(String prefix) {
+        return standby.describe(Standby.MARK).thenCompose(mark -> {
+            if (mark.exists() && !mark.recovery().isStandby()) {
+                return completedFuture(true);
+            }
+            var create = new AdminRequest.CreateStreams(List.of(new NewStream(Standby.MARK, 1, Retention.EVERYTHING)));
+            return standby.ask(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class)
+                    .thenCompose(_ -> mark.exists()
+                            ? standby.recordRestore(
+                                            Standby.MARK,
+                                            mark.epoch(),
+                                            mark.recovery().givenUpAt(0))
+                                    .thenCompose(opened -> standby.survey(Standby.MARK, opened.epoch()))
+                                    .thenApply(_ -> true)
+                            : standby.ask(create, RegistryReply.Streams.class).thenApply(_ -> true))
+                    .thenCompose(_ -> openMark(prefix));
+        });
+    }
+
+    private CompletableFuture<Walk.Page> pageAfter(@Nullable StreamName after, Listener listener) {
+        return standby.list("", after)
+                .thenApply(page -> new Walk.Page(
+                        page.streams().stream()
+                                .filter(each -> Pass.isMirrored(each.stream())
+                                        && !each.record().retention().deleted())
+                                .<Supplier<CompletableFuture<?>>>map(each -> () ->
+                                        openOrName(each.stream(), each.record().epoch(), listener))
+                                .toList(),
+                        page.resumeAfter()));
+    }
+
+    private CompletableFuture<?> openOrName(StreamName stream, int epoch, Listener listener) {
+        return open(stream, epoch, 1).thenRun(() -> listener.opened(stream)).exceptionallyCompose(failure -> {
+            if (MirrorException.kindOf(failure) == MirrorException.Kind.FATAL) {
+                return failedFuture(failure);
+            }
+            listener.failed(
+                    stream, String.valueOf(MirrorException.causeOf(failure).getMessage()));
+            return completedFuture(null);
+        });
+    }
+
+    /** It ends only with a survey that shows the stream open. Its leader and a majority then know the epoch that shuts the mirror out. */
+    private CompletableFuture<Boolean> open(StreamName stream, int leastEpoch, int attempt) {
+        if (attempt > MAX_ATTEMPTS) {
+            throw MirrorException.passing("its record kept changing");
+        }
+        return standby.survey(stream, leastEpoch).thenCompose(state -> {
+            StreamRecord record = state.record();
+            ForcedRecovery recovery = record.recovery();
+            if (recovery.isStandby()) {
+                return standby.recordRestore(stream, record.epoch(), recovery.givenUpAt(state.nextPosition()))
+                        .thenCompose(next -> open(stream, next.epoch(), attempt + 1));
+            }
+            if (record.retention().maxAgeMillis() != StandbyRecords.HIDING_AGE_MILLIS) {
+                return completedFuture(true);
+            }
+            // The mirror broke off while it filled a gap. Lifting the limit records the stand-ins as deleted.
+            var limits = new RetentionChange.Limits(
+                    Retention.UNLIMITED, record.retention().maxCount());
+            return standby.change(stream, record.epoch(), new RetentionChange(0, limits, false))
+                    .thenCompose(_ -> open(stream, record.epoch(), attempt + 1));
+        });
+    }
+}

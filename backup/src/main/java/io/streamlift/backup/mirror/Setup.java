@@ -1,0 +1,193 @@
+package io.streamlift.backup.mirror;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.feed.core.Driver;
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.ClusterView;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
+import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks both clusters, and makes an empty one a standby. It changes nothing before all has been checked, and may be repeated. */
+final class Setup {
+    /** A subscriber may name the epoch of a recovery that the mirror never heard of. A random one is unlikely to be the same. */
+    private static final int MIN_FIRST_EPOCH = 1_000;
+
+    private static final int MAX_FIRST_EPOCH = 1_000_000;
+    private static final int OWN_FACTOR = 3;
+    private static final Retention LAST_EVENT = new Retention(0, Retention.UNLIMITED, 1, false);
+
+    private final Cluster source;
+    private final Cluster standby;
+    private final Driver driver;
+    private final LongSupplier timeOfDay;
+    private final Mirror.Options options;
+    private final Reports reports;
+
+    Setup(Cluster source, Cluster standby, Driver driver, LongSupplier timeOfDay, Mirror.Options options) {
+        this.source = source;
+        this.standby = standby;
+        this.driver = driver;
+        this.timeOfDay = timeOfDay;
+        this.options = options;
+        reports = new Reports(standby, driver.random());
+    }
+
+    CompletableFuture<MirrorContext> run() {
+        return source.view().thenCompose(from -> standby.view().thenCompose(to -> run(from, to)));
+    }
+
+    static MirrorException promoted() {
+        return MirrorException.fatal("the standby has been promoted, so it takes nothing more from a mirror."
+                + " A new mirror needs a new, empty cluster");
+    }
+
+    private CompletableFuture<MirrorContext> run(ClusterView from, ClusterView to) {
+        require(!from.cluster().equals(to.cluster()), "the source and the standby are the same cluster");
+        int nodes = (int) to.nodes().stream()
+                .filter(node -> node.state() != NodeInfo.State.RETIRED)
+                .count();
+        require(
+                options.factor() <= nodes,
+                "the standby has too few nodes for factor " + options.factor() + "; add nodes, or give a lower one");
+        return checkSource()
+                .thenCompose(feed -> checkStandby()
+                        .thenCompose(_ -> claim(from, to, Math.min(OWN_FACTOR, nodes)))
+                        .thenCompose(_ -> mark(Math.min(OWN_FACTOR, nodes)))
+                        .thenApply(mark -> new MirrorContext(
+                                source,
+                                standby,
+                                driver,
+                                timeOfDay,
+                                from.cluster(),
+                                options.prefix(),
+                                feed.setting(),
+                                feed.vouches(),
+                                mark.epoch(),
+                                theirs -> options.factor() != 0 ? options.factor() : Math.clamp(theirs, 1, nodes))));
+    }
+
+    /** The listing needs the right to read the whole prefix. */
+    private CompletableFuture<RegistryReply.Feed> checkSource() {
+        return source.list(options.prefix(), null)
+                .thenCompose(_ -> source.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class))
+                .thenCompose(versions -> {
+                    requireFourthVersion("source", versions);
+                    return source.ask(new AdminRequest.GetFeed(), RegistryReply.Feed.class);
+                })
+                .thenCompose(feed -> {
+                    require(feed.setting().isOn(), "the source's feed is off. Run `streamlift feed enable` there");
+                    require(
+                            feed.awaited().isEmpty(),
+                            "the source's feed has yet to reach " + String.join(", ", feed.awaited()));
+                    return source.survey(feed.setting().partition(0), 0).thenApply(_ -> feed);
+                });
+    }
+
+    /** Only the cluster's admin is told the lineage. */
+    private CompletableFuture<?> checkStandby() {
+        return standby.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                .thenCompose(versions -> {
+                    requireFourthVersion("standby", versions);
+                    return standby.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class);
+                });
+    }
+
+    private CompletableFuture<Boolean> claim(ClusterView from, ClusterView to, int factor) {
+        return reports.find().thenCompose(last -> {
+            if (last.isPresent()) {
+                return requireOwn(last.get().report(), from);
+            }
+            String group = "mirror-" + to.cluster().toString().substring(0, 8);
+            var first = new MirrorReport(
+                    from.cluster(), options.prefix(), group, 0, MirrorReport.Phase.COPYING, 0, null, 0, 0, List.of());
+            return requireEmpty(null)
+                    .thenCompose(_ -> create(
+                            new NewStream(Standby.REPORTS, factor, LAST_EVENT),
+                            new NewStream(Standby.SETTINGS, factor, LAST_EVENT)))
+                    .thenCompose(_ -> reports.append(0, first))
+                    .thenCompose(_ -> reports.last())
+                    .thenCompose(stored -> requireOwn(stored.report(), from));
+        });
+    }
+
+    private CompletableFuture<Boolean> requireOwn(MirrorReport last, ClusterView from) {
+        if (!last.phase().isMirroring()) {
+            throw promoted();
+        }
+        require(
+                last.prefix().equals(options.prefix()),
+                "the standby mirrors the prefix '" + last.prefix() + "', not '" + options.prefix() + "'");
+        if (last.source().equals(from.cluster())) {
+            return completedFuture(true);
+        }
+        String other = "the standby mirrors the cluster " + last.source() + ", but the source is " + from.cluster();
+        // A rebuilt registry has given the source a new id.
+        return source.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class)
+                .handle((lineage, failure) -> {
+                    require(
+                            failure == null,
+                            other + ". If its registry has been rebuilt, run the mirror once as the source's admin");
+                    require(lineage.formerClusters().contains(last.source()), other);
+                    return true;
+                });
+    }
+
+    private CompletableFuture<Boolean> requireEmpty(@Nullable StreamName after) {
+        return standby.list("", after).thenCompose(page -> {
+            for (StreamEntry each : page.streams()) {
+                require(
+                        !Pass.isMirrored(each.stream()),
+                        "the standby holds other data, such as the stream '" + each.stream()
+                                + "'. A mirror needs a new, empty cluster");
+            }
+            return page.resumeAfter() == null ? completedFuture(true) : requireEmpty(page.resumeAfter());
+        });
+    }
+
+    private CompletableFuture<ForcedRecovery> mark(int factor) {
+        int epoch = driver.random().nextInt(MIN_FIRST_EPOCH, MAX_FIRST_EPOCH);
+        ForcedRecovery mark = StandbyRecords.recoveryFor(StreamRecord.NONE, epoch, GoneIds.NONE);
+        return standby.describe(Standby.MARK)
+                .thenCompose(record -> record.exists()
+                        ? completedFuture(record)
+                        : create(new NewStream(Standby.MARK, factor, Retention.EVERYTHING, mark))
+                                .thenCompose(_ -> standby.describe(Standby.MARK)))
+                .thenApply(record -> {
+                    if (!record.recovery().isStandby()) {
+                        throw promoted();
+                    }
+                    return record.recovery();
+                });
+    }
+
+    private CompletableFuture<RegistryReply.Streams> create(NewStream... streams) {
+        return standby.ask(new AdminRequest.CreateStreams(List.of(streams)), RegistryReply.Streams.class);
+    }
+
+    private static void requireFourthVersion(String cluster, RegistryReply.Versions reply) {
+        require(
+                reply.versions().cluster() >= ClusterVersion.FOURTH,
+                "the " + cluster + " needs cluster version 4. Upgrade it, and run `streamlift cluster finalize`");
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw MirrorException.fatal(otherwise);
+        }
+    }
+}

@@ -1,0 +1,375 @@
+package io.streamlift.backup.mirror;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.streamlift.backup.AppendEnds;
+import io.streamlift.backup.PageCursor;
+import io.streamlift.backup.RestoredBirths;
+import io.streamlift.backup.format.Birth;
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.client.LastEvent;
+import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
+import io.streamlift.protocol.stream.StreamMetadata;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings one stream of the standby up to its source. It goes only by how both stand, so it may break off at any step, and a notice of the
+ * feed does no more than name the stream.
+ *
+ * <p>Each round reads a page that begins with the standby's last event, and only then surveys the source. So the page shows that both have
+ * one history, and no event is stored under older limits, or with an older recovery in its record, than the source had for it.
+ *
+ * <pre>
+ *   look -> create -> read, survey -> compare -> record the recovery -> fill a gap -> set the retention -> import -> metadata
+ * </pre>
+ */
+final class StreamMirror {
+    private static final int MAX_ROUNDS_IN_VAIN = 10;
+    private static final int FIRST_READ_EVENTS = 1_000;
+    private static final int GUESSED_PAGE_BYTES = 4 << 10;
+
+    /** Their stand-ins take four gigabytes until they are freed. */
+    private static final long MAX_GAP_EVENTS = 100_000_000;
+
+    /** A filter of gone ids is dated ahead, so that a stream which keeps losing events need not record it each time. */
+    private static final long GONE_IDS_AHEAD_MILLIS = 10_000;
+
+    /** The longest that the two clusters may differ on when an event expires. */
+    private static final long EXPIRY_SLACK_MILLIS = 2_000;
+
+    /**
+     * What is to be reached.
+     *
+     * @param end the standby must have the events before this, if the source had them when it was first surveyed
+     * @param firstKept the source is known to have a record with this, as a {@link Notice} counts it
+     * @param paced whether its calls wait their turn. They do so anyway once it has met a long history
+     */
+    record Goal(long end, long firstKept, boolean withMetadata, boolean paced) {
+        static Goal everything(boolean withMetadata, boolean paced) {
+            return new Goal(Long.MAX_VALUE, 0, withMetadata, paced);
+        }
+    }
+
+    private final MirrorContext context;
+    private final Creations creations;
+    private final StreamName name;
+    private final StandbyStream copy;
+    private final long firstKept;
+    private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+
+    private long goalEnd;
+    private boolean wantsMetadata;
+    private boolean paced;
+    private boolean readsLarge;
+    private int roundsInVain;
+    private int largestPageBytes;
+
+    /** The last survey of the source. */
+    private Response.@Nullable Surveyed seen;
+
+    private List<Birth> births = List.of();
+
+    StreamMirror(MirrorContext context, Creations creations, StreamName name, StandbyStream copy, Goal goal) {
+        this.context = context;
+        this.creations = creations;
+        this.name = name;
+        this.copy = copy;
+        firstKept = goal.firstKept();
+        goalEnd = goal.end();
+        wantsMetadata = goal.withMetadata();
+        paced = goal.paced();
+    }
+
+    /** Fails with a {@link MirrorException}. */
+    CompletableFuture<Boolean> run() {
+        next();
+        return result;
+    }
+
+    int largestPageBytes() {
+        return largestPageBytes;
+    }
+
+    private void next() {
+        if (++roundsInVain > MAX_ROUNDS_IN_VAIN) {
+            result.completeExceptionally(MirrorException.passing("it kept changing, or the standby kept no change"));
+            return;
+        }
+        var _ = completedFuture(this).thenCompose(StreamMirror::round).whenComplete((isDone, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            } else if (isDone) {
+                result.complete(true);
+            } else {
+                next();
+            }
+        });
+    }
+
+    /** Says whether the goal has been reached, as do the steps that it takes. */
+    private CompletableFuture<Boolean> round() {
+        if (!copy.isKnown()) {
+            return again(copy.look(standby()));
+        }
+        if (!copy.record().exists() || copy.retention().deleted()) {
+            return survey().thenCompose(this::begin);
+        }
+        if (!copy.record().recovery().isStandby()) {
+            throw MirrorException.diverged(
+                    "the standby's stream has been promoted or recovered by force, and takes appends of its own");
+        }
+        Response.Surveyed before = seen;
+        if (paced && before == null) {
+            return again(survey());
+        }
+        return read(before).thenCompose(page -> survey().thenCompose(state -> compare(before, page, state)));
+    }
+
+    private CompletableFuture<Boolean> begin(Response.Surveyed state) {
+        StreamRecord record = state.record();
+        Retention kept = record.retention();
+        if (copy.retention().deleted() && !kept.deleted()) {
+            throw MirrorException.diverged("it has been deleted for good on the standby, but not at the source");
+        }
+        if (copy.retention().deleted() || !record.exists()) {
+            return completedFuture(true);
+        }
+        // A stream whose events have all expired still exists to a writer that asks, so it gets one stand-in.
+        boolean hasOnlyExpired =
+                state.firstPosition() == state.nextPosition() && kept.firstPosition() < state.firstPosition();
+        ForcedRecovery recovery =
+                StandbyRecords.recoveryFor(record, record.recovery().epoch() + context.firstEpoch(), goneIdsOf(state));
+        int factor = context.factorFor()
+                .applyAsInt(Math.max(record.factor(), record.next().size()));
+        Retention retention = kept.from(state.firstPosition() - (hasOnlyExpired ? 1 : 0));
+        // Every set of metadata makes an epoch.
+        wantsMetadata |= record.epoch() > 1 && !retention.keepsEverything();
+        paced |= state.bytes() > Limits.PAGE_BYTES;
+        return again(copy.create(creations, new NewStream(name, factor, retention, recovery)));
+    }
+
+    private CompletableFuture<Response.Page> read(Response.@Nullable Surveyed before) {
+        long from = copy.end() - (copy.last() == null ? 0 : 1);
+        int limit = paced ? Limits.MAX_READ_EVENTS : FIRST_READ_EVENTS;
+        long estimate = before == null
+                ? GUESSED_PAGE_BYTES
+                : Math.clamp(before.nextPosition() - from, 1, limit) * (long) PageCursor.eventBytesOf(before);
+        return (readsLarge
+                        ? source().readLarge(name, from)
+                        : source().read(name, from, limit, (int) Math.min(estimate, Limits.PAGE_BYTES)))
+                .thenApply(page -> {
+                    largestPageBytes = Math.max(largestPageBytes, page.events().sizeBytes());
+                    return page;
+                });
+    }
+
+    private CompletableFuture<Response.Surveyed> survey() {
+        long askedMillis = context.wallMillis();
+        return source().survey(name, 0).thenApply(state -> {
+            if (Notice.firstKeptOf(state.record()) < firstKept) {
+                throw MirrorException.passing("the source: the stream's leader has yet to learn of a deletion");
+            }
+            seen = state;
+            births = Birth.of(state.ages(), askedMillis, context.wallMillis());
+            goalEnd = Math.min(goalEnd, state.nextPosition());
+            return state;
+        });
+    }
+
+    private CompletableFuture<Boolean> compare(
+            Response.@Nullable Surveyed before, Response.Page page, Response.Surveyed state) {
+        if (state.record().retention().deleted()) {
+            return copy.change(standby(), new RetentionChange(Request.END, null, true));
+        }
+        int recoveryEpoch = state.record().recovery().epoch();
+        boolean isRecorded = copy.record().recovery().earlierEpoch() == recoveryEpoch;
+        if (!isRecorded && (before == null || before.record().recovery().epoch() != recoveryEpoch)) {
+            // The page may be of the history before that recovery.
+            return completedFuture(false);
+        }
+        long end = copy.end();
+        if (state.nextPosition() < end) {
+            return diverge(state, "the source has lost events: it ends at " + state.nextPosition());
+        }
+        if (copy.last() == null) {
+            return follow(page, state);
+        }
+        if (page.events().count() > 0 && page.firstPosition() == end - 1) {
+            return LastEvent.of(page.events().slice(0, 1)).equals(copy.last())
+                    ? follow(page, state)
+                    : diverge(state, "the source has another event at position " + (end - 1));
+        }
+        if (state.firstPosition() < end) {
+            return completedFuture(false);
+        }
+        // The source keeps none of the standby's positions, so nothing shows whether a recovery has changed them.
+        return isRecorded
+                ? follow(page, state)
+                : then(copy.change(standby(), new RetentionChange(end, null, false)), () -> follow(page, state));
+    }
+
+    /** Takes the first step that is needed, and then goes on with the same page, or it would never catch up with a tight limit. */
+    private CompletableFuture<Boolean> follow(Response.Page page, Response.Surveyed state) {
+        Retention wanted = state.record().retention();
+        long resumesAt = Math.max(
+                wanted.firstPosition(), page.events().count() == 0 ? state.firstPosition() : page.firstPosition());
+        boolean hasGap = copy.end() < resumesAt;
+        ForcedRecovery own = copy.record().recovery();
+        GoneIds gone = hasGap && !covers(own.goneIds(), state.goneIds()) ? goneIdsOf(state) : own.goneIds();
+        ForcedRecovery recovery = StandbyRecords.recoveryFor(state.record(), own.epoch(), gone);
+        if (!recovery.equals(own)) {
+            return then(copy.remember(standby(), recovery), () -> follow(page, state));
+        }
+        if (hasGap) {
+            return then(fillGap(resumesAt), () -> follow(page, state));
+        }
+        if (!keeps(wanted)) {
+            return then(retain(wanted), () -> follow(page, state));
+        }
+        EventBlock read = page.events();
+        EventBlock lacking = read.slice(Math.clamp(copy.end() - page.firstPosition(), 0, read.count()), read.count());
+        // A page may end inside an append, but a stream must not.
+        EventBlock whole = lacking.slice(0, AppendEnds.within(lacking, Limits.MAX_APPEND_BYTES));
+        paced |= read.sizeBytes() > Limits.PAGE_BYTES / 2 && copy.end() + whole.count() < goalEnd;
+        if (whole.count() == 0) {
+            readsLarge = read.count() > 0;
+            return finish(state);
+        }
+        long wallMillis = context.wallMillis();
+        var theirBirths = new RestoredBirths(births, wallMillis).next(copy.end(), whole);
+        return then(copy.store(standby(), whole, theirBirths, wallMillis), () -> {
+            roundsInVain = 0;
+            readsLarge = false;
+            return finish(state);
+        });
+    }
+
+    /** A stream cannot skip positions, so it takes stand-ins for the events that have gone. No reader is ever shown one. */
+    private CompletableFuture<Boolean> fillGap(long toExclusive) {
+        if (toExclusive - copy.end() > MAX_GAP_EVENTS) {
+            throw MirrorException.diverged("the source has deleted over " + MAX_GAP_EVENTS
+                    + " events beyond the standby's end, which is at " + copy.end());
+        }
+        if (StandbyRecords.hidesStandIns(copy.retention())) {
+            roundsInVain = 0;
+            return copy.storeStandIns(standby(), toExclusive, context.wallMillis());
+        }
+        var hiding = new RetentionChange.Limits(
+                StandbyRecords.HIDING_AGE_MILLIS, copy.retention().maxCount());
+        return copy.change(standby(), new RetentionChange(copy.end(), hiding, false));
+    }
+
+    private boolean keeps(Retention wanted) {
+        return copy.retention().hasLimitsOf(wanted) && copy.retention().firstPosition() >= wanted.firstPosition();
+    }
+
+    private CompletableFuture<Boolean> retain(Retention wanted) {
+        boolean changesLimits = !copy.retention().hasLimitsOf(wanted);
+        // A change of limits gives the metadata a revision of the standby's own.
+        wantsMetadata |= changesLimits;
+        var limits = changesLimits ? new RetentionChange.Limits(wanted.maxAgeMillis(), wanted.maxCount()) : null;
+        return copy.change(standby(), new RetentionChange(wanted.firstPosition(), limits, false));
+    }
+
+    private CompletableFuture<Boolean> finish(Response.Surveyed state) {
+        if (copy.end() < goalEnd) {
+            return completedFuture(false);
+        }
+        return then(wantsMetadata ? copyMetadata() : completedFuture(true), () -> requireAllKept(state));
+    }
+
+    private CompletableFuture<Boolean> copyMetadata() {
+        return metadataIn(source()).thenCompose(wanted -> {
+            StreamMetadata latest = wanted.latest();
+            if (latest == null) {
+                return completedFuture(true);
+            }
+            return metadataIn(standby())
+                    .thenCompose(held -> latest.equals(held.latest())
+                            ? completedFuture(true)
+                            : copy.change(standby(), new RetentionChange(0, null, false).with(latest)));
+        });
+    }
+
+    private CompletableFuture<RegistryReply.Metadata> metadataIn(Cluster cluster) {
+        return cluster.ask(new AdminRequest.GetMetadata(name, null), RegistryReply.Metadata.class);
+    }
+
+    /** The standby has more deleted if somebody truncated it, or if events expired there before it heard that the limit was lifted. */
+    private CompletableFuture<Boolean> requireAllKept(Response.Surveyed state) {
+        long first = copy.retention().firstPosition();
+        if (first <= state.firstPosition()) {
+            return completedFuture(true);
+        }
+        Retention limits = state.record().retention();
+        long soonMillis = context.wallMillis() + EXPIRY_SLACK_MILLIS;
+        return source().read(name, first - 1, 1, GUESSED_PAGE_BYTES).thenApply(page -> {
+            if (page.events().count() > 0
+                    && page.firstPosition() < first
+                    && !limits.hasExpired(
+                            Birth.millisOf(births, first - 1, page.events().timeMillis(0)), soonMillis)) {
+                throw MirrorException.diverged(
+                        "the standby has deleted the events below " + first + ", but the source keeps some");
+            }
+            return true;
+        });
+    }
+
+    /** The standby keeps its events, which may be the only copies. Deletions still apply, and no position of the source is trusted on it. */
+    private CompletableFuture<Boolean> diverge(Response.Surveyed state, String reason) {
+        ForcedRecovery own = copy.record().recovery();
+        if (own.unconfirmedCut() > 0) {
+            return then(copy.remember(standby(), own.withCuts(own.cut(), 0)), () -> diverge(state, reason));
+        }
+        Retention wanted = state.record().retention();
+        if (!keeps(wanted)) {
+            return then(retain(wanted), () -> diverge(state, reason));
+        }
+        return failedFuture(MirrorException.diverged(reason + ". The standby stays at its end of " + copy.end()));
+    }
+
+    /** After a promotion, the retry of an append whose events the standby never had must not be stored anew. */
+    private GoneIds goneIdsOf(Response.Surveyed state) {
+        return state.goneIds().seenAt(context.wallMillis() + GONE_IDS_AHEAD_MILLIS);
+    }
+
+    private boolean covers(GoneIds held, GoneIds wanted) {
+        return wanted.isEmpty()
+                || (held.seenMillis() >= context.wallMillis()
+                        && wanted.bits().andNot(held.bits()).signum() == 0);
+    }
+
+    private Cluster source() {
+        return context.source().pacedIf(paced);
+    }
+
+    private Cluster standby() {
+        return context.standby().pacedIf(paced);
+    }
+
+    private static CompletableFuture<Boolean> again(CompletableFuture<?> step) {
+        return step.thenApply(_ -> false);
+    }
+
+    /** If the change was not made, the round ends, and the next looks at the standby anew. */
+    private static CompletableFuture<Boolean> then(
+            CompletableFuture<Boolean> change, Supplier<CompletableFuture<Boolean>> rest) {
+        return change.thenCompose(isMade -> isMade ? rest.get() : completedFuture(false));
+    }
+}

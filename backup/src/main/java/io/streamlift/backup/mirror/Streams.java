@@ -1,0 +1,143 @@
+package io.streamlift.backup.mirror;
+
+import io.streamlift.backup.mirror.StreamMirror.Goal;
+import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.MirrorReport.Problem;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link StreamMirror} of a stream at a time. It remembers the busy streams of the standby, and those that have a problem. */
+final class Streams {
+    /** Each takes about 400 bytes. One that is not remembered costs the standby two more calls. */
+    private static final int MAX_REMEMBERED = 250_000;
+
+    private static final int MAX_REASON_CHARS = 300;
+
+    /**
+     * How an attempt ended.
+     *
+     * @param isSettled whether the goal was reached, or the stream has diverged
+     * @param isNoted whether it is among the problems, which are tried again
+     */
+    record Outcome(boolean isSettled, boolean isNoted, int pageBytes) {}
+
+    private final MirrorContext context;
+    private final Creations creations;
+    private final Consumer<Throwable> fatal;
+    private final Map<StreamName, CompletableFuture<Outcome>> underWay = new HashMap<>();
+    private final LinkedHashMap<StreamName, StandbyStream> remembered = new LinkedHashMap<>();
+    private final Map<StreamName, Problem> waiting = new TreeMap<>();
+    private final Map<StreamName, Problem> diverged = new TreeMap<>();
+
+    Streams(MirrorContext context, List<Problem> earlier, Consumer<Throwable> fatal) {
+        this.context = context;
+        this.fatal = fatal;
+        creations = new Creations(context.standby());
+        earlier.forEach(each -> (each.diverged() ? diverged : waiting).put(each.stream(), each));
+    }
+
+    /** For news of the feed. */
+    CompletableFuture<Outcome> follow(StreamName stream, Goal goal) {
+        return inTurn(stream, goal, false);
+    }
+
+    /** Takes nothing for granted of the standby, and copies all that the source has. */
+    CompletableFuture<Outcome> check(StreamName stream, boolean withMetadata, boolean paced) {
+        return inTurn(stream, Goal.everything(withMetadata, paced), true);
+    }
+
+    void checkProblems() {
+        problems().stream()
+                .map(Problem::stream)
+                .filter(stream -> !underWay.containsKey(stream))
+                .forEach(stream -> {
+                    var _ = check(stream, true, true);
+                });
+    }
+
+    List<Problem> problems() {
+        return Stream.concat(diverged.values().stream(), waiting.values().stream())
+                .toList();
+    }
+
+    boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    private CompletableFuture<Outcome> inTurn(StreamName stream, Goal goal, boolean afresh) {
+        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        CompletableFuture<Outcome> earlier = underWay.put(stream, outcome);
+        if (earlier == null) {
+            run(stream, goal, afresh, outcome);
+        } else {
+            var _ = earlier.thenRun(() -> run(stream, goal, afresh, outcome));
+        }
+        return outcome;
+    }
+
+    private void run(StreamName stream, Goal asked, boolean afresh, CompletableFuture<Outcome> outcome) {
+        StandbyStream known = remembered.remove(stream);
+        StandbyStream copy = known == null || afresh ? new StandbyStream(stream) : known;
+        // Its success ends the problem, so it must do all that the attempt which failed was to do.
+        Goal goal =
+                waiting.containsKey(stream) ? new Goal(Long.MAX_VALUE, asked.firstKept(), true, asked.paced()) : asked;
+        StreamMirror mirror = new StreamMirror(context, creations, stream, copy, goal);
+        var _ = mirror.run().whenComplete((_, failure) -> {
+            underWay.remove(stream, outcome);
+            if (failure == null) {
+                remember(stream, copy);
+            }
+            outcome.complete(settle(stream, failure, mirror.largestPageBytes()));
+        });
+    }
+
+    private void remember(StreamName stream, StandbyStream copy) {
+        if (copy.record().exists()) {
+            remembered.put(stream, copy);
+        }
+        if (remembered.size() > MAX_REMEMBERED) {
+            remembered.pollFirstEntry();
+        }
+    }
+
+    private Outcome settle(StreamName stream, @Nullable Throwable failure, int pageBytes) {
+        if (failure == null) {
+            waiting.remove(stream);
+            diverged.remove(stream);
+            return new Outcome(true, false, pageBytes);
+        }
+        String message = String.valueOf(MirrorException.causeOf(failure).getMessage());
+        String reason = message.substring(0, Math.min(message.length(), MAX_REASON_CHARS));
+        return switch (MirrorException.kindOf(failure)) {
+            case PASSING ->
+                new Outcome(
+                        false,
+                        diverged.containsKey(stream) || note(waiting, new Problem(stream, false, reason)),
+                        pageBytes);
+            case DIVERGED -> {
+                waiting.remove(stream);
+                yield new Outcome(true, note(diverged, new Problem(stream, true, reason)), pageBytes);
+            }
+            case FATAL -> {
+                fatal.accept(failure);
+                yield new Outcome(false, false, pageBytes);
+            }
+        };
+    }
+
+    private static boolean note(Map<StreamName, Problem> problems, Problem problem) {
+        boolean hasRoom = problems.size() < MirrorReport.MAX_PROBLEMS || problems.containsKey(problem.stream());
+        if (hasRoom) {
+            problems.put(problem.stream(), problem);
+        }
+        return hasRoom;
+    }
+}

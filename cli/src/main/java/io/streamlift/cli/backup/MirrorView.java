@@ -1,0 +1,83 @@
+package io.streamlift.cli.backup;
+
+import io.streamlift.cli.session.Output;
+import io.streamlift.protocol.mirror.MirrorReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A mirror's report, as the commands print it. */
+record MirrorView(
+        String phase,
+        boolean running,
+        String source,
+        String prefix,
+        double lagSeconds,
+        double sweepLagSeconds,
+        @Nullable String copiedThrough,
+        List<Problem> diverged,
+        List<Problem> waiting) {
+    /** A mirror reports twice a second. */
+    private static final long SILENT_MILLIS = 10_000;
+
+    record Problem(String stream, String reason) {}
+
+    static MirrorView of(MirrorReport report, long ageMillis) {
+        return new MirrorView(
+                Output.word(report.phase()),
+                report.phase().isMirroring() && ageMillis < SILENT_MILLIS,
+                report.source().toString(),
+                report.prefix(),
+                report.lagMillis() / 1e3,
+                report.sweptMillis() / 1e3,
+                report.copiedThrough() == null ? null : report.copiedThrough().toString(),
+                problemsOf(report, true),
+                problemsOf(report, false));
+    }
+
+    String text() {
+        List<String> lines = new ArrayList<>();
+        lines.add(
+                switch (phase) {
+                    case "copying" ->
+                        "The mirror is copying all streams"
+                                + (copiedThrough == null ? "." : ", and has reached " + copiedThrough + ".");
+                    case "following" -> "The mirror follows its source. " + lags("is");
+                    case "promoting" ->
+                        "A promotion has begun. If it is not running, run `streamlift mirror promote` again.";
+                    default -> "This cluster has been promoted. " + lags("was then");
+                });
+        if (!running && !phase.startsWith("promot")) {
+            lines.add("It is NOT RUNNING, or cannot reach this cluster.");
+        }
+        lines.addAll(problemLines());
+        return String.join("\n", lines);
+    }
+
+    String lags(String verb) {
+        return "The lag " + verb + " " + inWords(lagSeconds) + " for events and deletions, and "
+                + inWords(sweepLagSeconds) + " for limits and metadata.";
+    }
+
+    List<String> problemLines() {
+        List<String> lines = new ArrayList<>();
+        diverged.forEach(each -> lines.add(each.stream() + " has DIVERGED: " + each.reason()));
+        waiting.forEach(each -> lines.add(each.stream() + " is behind: " + each.reason()));
+        if (Math.max(diverged.size(), waiting.size()) >= MirrorReport.MAX_PROBLEMS) {
+            lines.add("There may be more. Only " + MirrorReport.MAX_PROBLEMS + " of each kind are named.");
+        }
+        return lines;
+    }
+
+    private static String inWords(double seconds) {
+        return seconds < 10 ? String.format(Locale.ROOT, "%.1f s", seconds) : Output.duration(Math.round(seconds));
+    }
+
+    private static List<Problem> problemsOf(MirrorReport report, boolean diverged) {
+        return report.problems().stream()
+                .filter(each -> each.diverged() == diverged)
+                .map(each -> new Problem(each.stream().toString(), each.reason()))
+                .toList();
+    }
+}

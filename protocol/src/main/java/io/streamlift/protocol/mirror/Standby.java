@@ -1,0 +1,36 @@
+package io.streamlift.protocol.mirror;
+
+import io.streamlift.protocol.stream.StreamName;
+import java.util.Arrays;
+
+/** The streams that a mirror keeps for itself on its standby. They are never mirrored, announced, backed up or exported, and only the cluster's admin may change them. */
+public final class Standby {
+    /**
+     * It has no events. While its record {@linkplain io.streamlift.protocol.cluster.ForcedRecovery#isStandby is a standby's}, so is that of
+     * every stream that the registry creates. Afterwards the registry creates no such stream.
+     */
+    public static final StreamName MARK = StreamName.of("$mirror/standby");
+
+    /** Its last event is a {@link MirrorReport}. */
+    public static final StreamName REPORTS = StreamName.of("$mirror/reports");
+
+    /** Its last event has the source's tokens, settings and defaults, which a promotion puts in force. */
+    public static final StreamName SETTINGS = StreamName.of("$mirror/settings");
+
+    private Standby() {}
+
+    public static boolean owns(StreamName stream) {
+        return owns(stream.utf8());
+    }
+
+    public static boolean owns(byte[] name) {
+        return name.length > 0
+                && name[0] == '$'
+                && (Arrays.equals(name, MARK.utf8()) || Arrays.equals(name, REPORTS.utf8()) || holdsTokens(name));
+    }
+
+    /** Only the cluster's admin may read that stream. */
+    public static boolean holdsTokens(byte[] name) {
+        return Arrays.equals(name, SETTINGS.utf8());
+    }
+}
