@@ -30,7 +30,11 @@ final class SecuredCluster implements AutoCloseable {
     private final HttpClient http;
 
     SecuredCluster(String label) throws IOException, GeneralSecurityException {
-        cluster = new TestCluster(label, 3, true);
+        this(label, 3);
+    }
+
+    SecuredCluster(String label, int nodes) throws IOException, GeneralSecurityException {
+        cluster = new TestCluster(label, nodes, true);
         local = cluster.local;
         // As a stranger would set it up, with the check of host names that our own clients replace.
         KeyStore trusted = KeyStore.getInstance("PKCS12");

@@ -1,0 +1,229 @@
+package io.streamlift.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.backup.mirror.Mirror;
+import io.streamlift.backup.mirror.Mirrors;
+import io.streamlift.backup.run.Pacer;
+import io.streamlift.client.AppendResult;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.stream.Event;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** A mirror between two clusters of real processes. The simulator's {@code MirrorStormTest} has far more faults, and checks each moment. */
+class MirrorClustersTest {
+    private static final long SEED = Long.getLong("seed", 1);
+    private static final int STREAMS = 12;
+    private static final int CUTS = 8;
+    private static final int CHANGES_IN_EACH_CUT = 12;
+
+    @Test
+    void everyStreamIsEqualAfterTheClustersWereCutApartAtRandom() throws Exception {
+        SplittableRandom random = new SplittableRandom(SEED);
+        try (TestCluster source = new TestCluster("mirror-source", 3);
+                TestCluster standby = new TestCluster("mirror-standby", 1)) {
+            source.cli("feed enable --partitions 2").succeeded();
+            List<RandomStream> streams = IntStream.range(0, STREAMS)
+                    .mapToObj(index -> new RandomStream(source, "s/%02d".formatted(index), random.split()))
+                    .toList();
+
+            try (InThisProcess mirror = new InThisProcess(source, standby)) {
+                for (int cut = 0; cut < CUTS; cut++) {
+                    StreamliftClient side = random.nextBoolean() ? mirror.toSource : mirror.toStandby;
+                    side.disconnect(Duration.ofMillis(random.nextInt(100, 2_000)));
+                    for (int change = 0; change < CHANGES_IN_EACH_CUT; change++) {
+                        streams.get(random.nextInt(1 + random.nextInt(STREAMS))).change();
+                    }
+                    if (cut == CUTS / 2) {
+                        LocalProcess node = standby.local.nodes().getFirst();
+                        node.kill();
+                        node.start();
+                    }
+                }
+                awaitCaughtUp(standby);
+            }
+
+            assertThat(withoutFactors(StreamContents.under(standby, "s/")))
+                    .isEqualTo(withoutFactors(StreamContents.under(source, "s/")));
+            for (RandomStream stream : streams) {
+                assertThat(RandomStream.State.of(standby, stream.name))
+                        .as(stream.name)
+                        .usingRecursiveComparison()
+                        .ignoringFields("factor")
+                        .isEqualTo(stream.state());
+            }
+        }
+    }
+
+    @Test
+    void aSecuredStandbyIsPromotedWithoutItsSourceAndAMirrorThatWakesLaterChangesNothing(@TempDir Path dir)
+            throws Exception {
+        try (SecuredCluster main = new SecuredCluster("mirror-main", 1);
+                SecuredCluster other = new SecuredCluster("mirror-other", 1)) {
+            TestCluster source = main.cluster;
+            TestCluster standby = other.cluster;
+            Token application = main.token(new Grant(Right.APPEND, "chat/"));
+            String run = "mirror run --from-dir " + main.local.dir() + " --to-dir " + other.local.dir();
+            source.appendToEach(List.of("chat/1", "chat/2"));
+            refuseWrongUse(main, other, run, dir);
+
+            Process mirror = Cli.java("io.streamlift.cli.Main", run.split(" ", -1))
+                    .redirectErrorStream(true)
+                    .redirectOutput(dir.resolve("mirror.log").toFile())
+                    .start();
+            try {
+                List<Event> retried = TestCluster.oneEvent();
+                assertThat(source.blocking.append("chat/1", retried)).isEqualTo(new AppendResult.Appended(1, 2));
+                awaitCaughtUp(standby);
+                TestCluster.eventually(
+                        "the tokens have been saved",
+                        () -> standby.client.retention("$mirror/settings").get().join().nextPosition() > 0);
+                TestCluster.eventually(
+                        "the standby gives the lag",
+                        () -> other.send(other.request("GET /metrics/cluster")
+                                        .header("authorization", "Bearer " + adminOf(other)))
+                                .body()
+                                .contains("streamlift_cluster_mirror_lag_seconds "));
+                assertThat(standby.client
+                                .withDeadline(Duration.ofSeconds(1))
+                                .append("chat/1", TestCluster.oneEvent())
+                                .join())
+                        .isNotInstanceOf(AppendResult.Appended.class);
+
+                signal("STOP", mirror);
+                source.appendToEach(List.of("chat/1", "chat/3"));
+                source.client.retention("chat/2").deleteForGood().join();
+                LocalProcess lost = main.node();
+                lost.pause();
+                assertThat(standby.json("mirror promote").get("promoted").asBoolean()).isTrue();
+                Map<String, List<String>> promoted = StreamContents.under(standby, "chat/");
+                lost.resume();
+                signal("CONT", mirror);
+
+                assertThat(mirror.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+                assertThat(mirror.exitValue()).isOne();
+                assertThat(dir.resolve("mirror.log")).content().contains("has been promoted");
+                assertThat(StreamContents.under(standby, "chat/")).isEqualTo(promoted).containsOnlyKeys("1", "2");
+                try (StreamliftClient client = other.connect(application)) {
+                    assertThat(client.append("chat/1", retried).join()).isEqualTo(new AppendResult.Appended(1, 2));
+                    assertThat(client.append("chat/1", TestCluster.oneEvent()).join())
+                            .isEqualTo(new AppendResult.Appended(2, 3));
+                }
+                standby.appendToEach(List.of("chat/1", "chat/3"));
+                standby.cli("tail chat/1 --from 3 --limit 1").failedSaying("confirm-reset");
+                standby.cli("tail chat/3 --from 1 --limit 1").failedSaying("confirm-reset");
+                standby.cli("stream confirm-reset --all").succeeded();
+                standby.cli("tail chat/1 --from 3 --limit 1").succeeded();
+                assertThat(standby.cli("mirror promote").succeeded().out()).contains("already");
+                Cli.run(run).failedSaying("has been promoted");
+            } finally {
+                mirror.destroyForcibly();
+            }
+        }
+    }
+
+    private static void refuseWrongUse(SecuredCluster main, SecuredCluster other, String run, Path dir)
+            throws IOException {
+        Path reader = Files.writeString(
+                dir.resolve("reader"), main.token(new Grant(Right.READ, "chat/")).text());
+        String asReader = "mirror run --unpaced --to-dir " + other.local.dir() + " --from " + main.node().address()
+                + " --from-tls " + main.certs("ca.pem") + " --from-token-file " + reader;
+        Cli.run(run).failedSaying("feed is off");
+        main.cluster.cli("feed enable --partitions 2").succeeded();
+        Cli.run("mirror run --from-dir " + main.local.dir() + " --to-dir " + main.local.dir())
+                .failedSaying("the same cluster");
+        Cli.run(asReader).failedSaying("no read right on the whole cluster");
+        Cli.run(asReader + " --prefix chat/").failedSaying("no read right on '$feed/");
+        other.cluster.cli("mirror status").failedSaying("no mirror's standby");
+        main.cluster.cli("mirror promote").failedSaying("no mirror's standby");
+    }
+
+    private static String adminOf(SecuredCluster cluster) {
+        return cluster.local.admin().token();
+    }
+
+    /** Until the mirror says that it has all that the source has now, which the feed has within a second of a quiet cluster. */
+    private static void awaitCaughtUp(TestCluster standby) throws InterruptedException {
+        long fromNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+        TestCluster.eventually("the mirror has caught up", () -> {
+            long askedNanos = System.nanoTime();
+            Cli status = standby.cli("mirror status --json");
+            if (status.exitCode() != 0) {
+                return false;
+            }
+            JsonNode report = status.json();
+            double seconds = Math.max(
+                    report.get("lag_seconds").asDouble(),
+                    report.get("sweep_lag_seconds").asDouble());
+            return askedNanos - fromNanos > seconds * 1e9;
+        });
+    }
+
+    private static Map<String, List<String>> withoutFactors(Map<String, List<String>> streams) {
+        streams.values().forEach(lines -> lines.replaceAll(line -> line.replaceFirst("^factor \\d", "")));
+        return streams;
+    }
+
+    private static void signal(String name, Process process) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("kill", "-" + name, Long.toString(process.pid()))
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    /** A mirror whose connections the test can cut. */
+    private static final class InThisProcess implements Mirrors.Observer, AutoCloseable {
+        final StreamliftClient toSource;
+        final StreamliftClient toStandby;
+        private final Pacer pacer = Pacer.fixed(0);
+        private final CompletableFuture<Runnable> stop = new CompletableFuture<>();
+        private final CompletableFuture<Void> ended;
+
+        InThisProcess(TestCluster source, TestCluster standby) {
+            toSource = source.connect();
+            toStandby = standby.connect();
+            ended = CompletableFuture.runAsync(
+                    () -> Mirrors.run(toSource, toStandby, pacer, new Mirror.Options("", 0), this),
+                    Thread::startVirtualThread);
+            CompletableFuture.anyOf(stop, ended).join();
+        }
+
+        @Override
+        public void started(Runnable action) {
+            stop.complete(action);
+        }
+
+        @Override
+        public void reported(MirrorReport report) {}
+
+        @Override
+        public void note(String sentence) {}
+
+        @Override
+        public void close() {
+            try (toSource;
+                    toStandby;
+                    pacer) {
+                stop.join().run();
+                ended.join();
+            }
+        }
+    }
+}
