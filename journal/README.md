@@ -10,6 +10,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Wrong clocks](clocks.md)
 - [One machine with any clock](one-wrong-machine.md)
 - [Ages without a time of day](ages.md)
+- [Events that are held up on their way](held-up-events.md)
 - [How a replica converges when nobody asks for it](unsettled-replicas.md)
 - [Statuses that an operator can act on](statuses.md)
 - [Pacing a wave](waves-under-load.md), and [the design that replaced it](pacing-by-grants.md); [pacing by the waits that clients see](pacing-by-latency.md); [even waves and quick repair](even-waves.md)
@@ -158,6 +159,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## Past runs
 
 - [Performance at 70ac8b2b](runs/performance-at-70ac8b2b.md)
+- [The performance page during the work on 0.4.0](runs/performance-before-0.4.0.md)
 - [The first runs on separate machines](runs/machines.md)
 - [Fault runs](runs/fault-runs.md)
 
