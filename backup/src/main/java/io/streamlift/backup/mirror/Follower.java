@@ -24,10 +24,6 @@ final class Follower implements NoticeHandler {
     private static final int WINDOW = 4_096;
 
     private static final long PROBLEMS_MILLIS = 2_000;
-    private static final long LEAST_SWEEP_PAUSE_MILLIS = 5_000;
-
-    /** So sweeps take a tenth of the time at most. */
-    private static final int SWEEP_PAUSE_FACTOR = 9;
 
     private final MirrorContext context;
     private final MirrorReport first;
@@ -158,10 +154,7 @@ final class Follower implements NoticeHandler {
         var _ = begun.run()
                 .thenAccept(isWhole -> {
                     if (isWhole) {
-                        long nowMillis = context.nowMillis();
-                        long tookMillis = owesCopy ? 0 : nowMillis - begunMillis;
-                        sweepDueMillis =
-                                nowMillis + Math.max(LEAST_SWEEP_PAUSE_MILLIS, SWEEP_PAUSE_FACTOR * tookMillis);
+                        sweepDueMillis = context.nowMillis() + (owesCopy ? 0 : begun.pauseMillis());
                         sweptMillis = seesAll ? begunMillis : sweptMillis;
                         pass = null;
                         owesCopy = false;

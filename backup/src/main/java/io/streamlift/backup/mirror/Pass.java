@@ -31,11 +31,19 @@ final class Pass {
     private static final int STREAMS_AT_ONCE_IN_SWEEP = 32;
 
     private static final long RETRY_MILLIS = 1_000;
+    private static final long LEAST_PAUSE_MILLIS = 5_000;
+
+    /** What sweeps may cost the clusters on average. Their own duration would not do, since an outage stretches that. */
+    private static final int LISTED_PER_MILLI = 20;
+
+    private static final int CHECKED_PER_MILLI = 1;
 
     private final MirrorContext context;
     private final Streams streams;
     private final boolean isCopy;
     private final Walk walk;
+    private long listedStreams;
+    private long checkedStreams;
     private boolean stopped;
 
     private Pass(MirrorContext context, Streams streams, boolean isCopy, @Nullable StreamName after) {
@@ -72,6 +80,11 @@ final class Pass {
         return walk.doneThrough();
     }
 
+    /** How long the next sweep is to wait after this one. */
+    long pauseMillis() {
+        return Math.max(LEAST_PAUSE_MILLIS, listedStreams / LISTED_PER_MILLI + checkedStreams / CHECKED_PER_MILLI);
+    }
+
     private CompletableFuture<Walk.Page> pageAfter(@Nullable StreamName after) {
         return context.source()
                 .list(context.prefix(), after)
@@ -100,6 +113,8 @@ final class Pass {
                     tasks.add(() -> check(each.stream(), hasMetadata));
                 }
             }
+            listedStreams += listed.size();
+            checkedStreams += tasks.size();
             return new Walk.Page(tasks, page.resumeAfter());
         });
     }

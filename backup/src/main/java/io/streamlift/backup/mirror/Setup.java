@@ -147,11 +147,13 @@ final class Setup {
                 });
     }
 
+    /** Another process may have begun meanwhile. Its report then says whose copies those are. */
     private CompletableFuture<Boolean> requireEmpty(@Nullable StreamName after) {
         return standby.list("", after).thenCompose(page -> {
             for (StreamEntry each : page.streams()) {
                 require(
-                        !Pass.isMirrored(each.stream()),
+                        !Pass.isMirrored(each.stream())
+                                || each.record().recovery().isStandby(),
                         "the standby holds other data, such as the stream '" + each.stream()
                                 + "'. A mirror needs a new, empty cluster");
             }

@@ -94,7 +94,12 @@ class MirrorClustersTest {
                 awaitCaughtUp(standby);
                 TestCluster.eventually(
                         "the tokens have been saved",
-                        () -> standby.client.retention("$mirror/settings").get().join().nextPosition() > 0);
+                        () -> standby.client
+                                        .retention("$mirror/settings")
+                                        .get()
+                                        .join()
+                                        .nextPosition()
+                                > 0);
                 TestCluster.eventually(
                         "the standby gives the lag",
                         () -> other.send(other.request("GET /metrics/cluster")
@@ -112,15 +117,19 @@ class MirrorClustersTest {
                 source.client.retention("chat/2").deleteForGood().join();
                 LocalProcess lost = main.node();
                 lost.pause();
-                assertThat(standby.json("mirror promote").get("promoted").asBoolean()).isTrue();
+                assertThat(standby.json("mirror promote").get("promoted").asBoolean())
+                        .isTrue();
                 Map<String, List<String>> promoted = StreamContents.under(standby, "chat/");
                 lost.resume();
                 signal("CONT", mirror);
 
-                assertThat(mirror.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+                assertThat(mirror.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                        .isTrue();
                 assertThat(mirror.exitValue()).isOne();
                 assertThat(dir.resolve("mirror.log")).content().contains("has been promoted");
-                assertThat(StreamContents.under(standby, "chat/")).isEqualTo(promoted).containsOnlyKeys("1", "2");
+                assertThat(StreamContents.under(standby, "chat/"))
+                        .isEqualTo(promoted)
+                        .containsOnlyKeys("1", "2");
                 try (StreamliftClient client = other.connect(application)) {
                     assertThat(client.append("chat/1", retried).join()).isEqualTo(new AppendResult.Appended(1, 2));
                     assertThat(client.append("chat/1", TestCluster.oneEvent()).join())
@@ -142,9 +151,10 @@ class MirrorClustersTest {
     private static void refuseWrongUse(SecuredCluster main, SecuredCluster other, String run, Path dir)
             throws IOException {
         Path reader = Files.writeString(
-                dir.resolve("reader"), main.token(new Grant(Right.READ, "chat/")).text());
-        String asReader = "mirror run --unpaced --to-dir " + other.local.dir() + " --from " + main.node().address()
-                + " --from-tls " + main.certs("ca.pem") + " --from-token-file " + reader;
+                dir.resolve("reader"),
+                main.token(new Grant(Right.READ, "chat/")).text());
+        String asReader = "mirror run --unpaced --to-dir " + other.local.dir() + " --from "
+                + main.node().address() + " --from-tls " + main.certs("ca.pem") + " --from-token-file " + reader;
         Cli.run(run).failedSaying("feed is off");
         main.cluster.cli("feed enable --partitions 2").succeeded();
         Cli.run("mirror run --from-dir " + main.local.dir() + " --to-dir " + main.local.dir())

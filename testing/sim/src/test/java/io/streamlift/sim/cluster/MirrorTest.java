@@ -55,8 +55,10 @@ class MirrorTest {
         assertThat(TwoClusters.contentsOf(clusters.standby, stream.name())).isEqualTo(before);
         promote(clusters);
         int epoch = stream.record().recovery().epoch();
-        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(2, 0, null))).isTrue();
-        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(2, epoch, null))).isTrue();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(2, 0, null)))
+                .isTrue();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(2, epoch, null)))
+                .isTrue();
     }
 
     @Test
@@ -99,10 +101,16 @@ class MirrorTest {
         promote(clusters);
         long cut = stream.record().recovery().cut();
         int epoch = stream.record().recovery().epoch();
-        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(cut, 1, null))).isFalse();
-        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 1, null))).isTrue();
-        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 0, null))).isTrue();
-        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, epoch, null))).isFalse();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(cut, 0, null)))
+                .isFalse();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(1, 1, null)))
+                .isFalse();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 1, null)))
+                .isTrue();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 0, null)))
+                .isTrue();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, epoch, null)))
+                .isFalse();
     }
 
     @ParameterizedTest
@@ -151,8 +159,9 @@ class MirrorTest {
     @Test
     void aCopyOfManyPagesGoesOnAfterEachKillAndNeedsConsentToBePromotedMeanwhile() {
         TwoClusters clusters = new TwoClusters(6, ofHours(1));
-        List<StreamName> names =
-                IntStream.range(0, 2_100).mapToObj(i -> StreamName.of("in/" + i)).toList();
+        List<StreamName> names = IntStream.range(0, 2_100)
+                .mapToObj(i -> StreamName.of("in/" + i))
+                .toList();
         for (int from = 0; from < names.size(); from += 300) {
             clusters.source
                     .registry()
@@ -172,7 +181,9 @@ class MirrorTest {
 
         var _ = clusters.newProcess().mirror("in/");
         clusters.awaitCaughtUp();
-        assertThat(names).allMatch(name -> clusters.standby.stream(name).record().recovery().isStandby());
+        assertThat(names)
+                .allMatch(name ->
+                        clusters.standby.stream(name).record().recovery().isStandby());
         assertThat(clusters.standby.stream("out/1").record().exists()).isFalse();
     }
 
@@ -188,8 +199,8 @@ class MirrorTest {
 
         Response imported = clusters.standby.await(TwoClusters.call(
                 clusters.standby,
-                (core, to) -> core.append(
-                        limited.name(), 1, EventBlock.timed(EVENT, 1), 1, ImportedBirths.NONE, 1_000, to)));
+                (core, to) ->
+                        core.append(limited.name(), 1, EventBlock.timed(EVENT, 1), 1, ImportedBirths.NONE, 1_000, to)));
         RegistryReply created = clusters.standby
                 .registry()
                 .administer(new AdminRequest.CreateStreams(
@@ -245,7 +256,9 @@ class MirrorTest {
     }
 
     private static long storedOn(SimulatedCluster cluster) {
-        return cluster.nodes().stream().mapToLong(node -> node.disk().usedBytes()).sum();
+        return cluster.nodes().stream()
+                .mapToLong(node -> node.disk().usedBytes())
+                .sum();
     }
 
     /** Gives what loses the stream's node, and recovers the stream from a copy of its disk that has only the first. */
@@ -272,7 +285,8 @@ class MirrorTest {
             EventBlock vacant = EventBlock.of(
                     List.of(new Event(EVENT.id(), LeaseEvent.TYPE, new byte[0], LeaseEvent.VACANT.encode(), false)));
             assertThat(clusters.source.await(TwoClusters.call(
-                            clusters.source, (core, to) -> core.append(lease, Request.ANY_POSITION, vacant, 9_000, to))))
+                            clusters.source,
+                            (core, to) -> core.append(lease, Request.ANY_POSITION, vacant, 9_000, to))))
                     .isInstanceOf(Response.Appended.class);
         }
     }

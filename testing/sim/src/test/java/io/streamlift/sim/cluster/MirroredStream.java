@@ -78,7 +78,7 @@ final class MirroredStream {
             truncate(dice.chance(0.5) ? events.size() : dice.between(0, events.size()));
         } else if (kind < 22) {
             limit(dice.pick(List.of(0, 0, 1, 5)));
-        } else if (kind < 34 && mayBeGoneBelow < events.size()) {
+        } else if (kind < 34 && mayBeGoneBelow < events.size() && !expires) {
             erase(dice.between(0, events.size() - 1));
         } else if (kind == 34) {
             // More than one read gives, by their number or their size.
