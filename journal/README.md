@@ -142,6 +142,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Closing the gaps that the review found](stricter-checks.md)
 - [Models of six rules that had only tests](models-of-six-rules.md)
 - [The last check of the bug round](last-check-of-the-bug-round.md)
+- [The last check of the growth round](last-check-of-the-growth-round.md)
 - [The check after the fixes for losses](check-after-the-losses.md)
 - [Making the promise check able to pass, and aiming it at two histories](promise-check-of-two-histories.md)
 - [Checking the promises from outside](fault-runs.md)
