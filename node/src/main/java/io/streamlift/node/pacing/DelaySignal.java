@@ -36,10 +36,13 @@ final class DelaySignal {
         UNKNOWN
     }
 
-    /** The shares of a step's waits that were over the limit, and over the lower one for work that could as well wait. */
-    record Late(double overLimit, double overSpare) {
+    /** The shares of a step's waits that were over the limit, over the lower one for work that could as well wait, and long by any measure. */
+    record Late(double overLimit, double overSpare, double overLong) {
         Late max(Late other) {
-            return new Late(Math.max(overLimit, other.overLimit), Math.max(overSpare, other.overSpare));
+            return new Late(
+                    Math.max(overLimit, other.overLimit),
+                    Math.max(overSpare, other.overSpare),
+                    Math.max(overLong, other.overLong));
         }
     }
 
@@ -54,22 +57,25 @@ final class DelaySignal {
     private int overRecent;
     private int overLimit;
     private int overSpare;
+    private int overLong;
 
     void observe(long nanos) {
         count++;
         overRecent += (double) nanos > recentNanos ? 1 : 0;
         overLimit += (double) nanos > limitNanos ? 1 : 0;
         overSpare += (double) nanos > spareNanos ? 1 : 0;
+        overLong += nanos > HostNoise.LONG_NANOS ? 1 : 0;
     }
 
-    boolean hasWaits() {
-        return count > 0;
+    /** How many there have been in this step. */
+    int waits() {
+        return count;
     }
 
     /** Judges the waits since the last call. From now on both limits are at least {@code leastNanos}. */
     Late step(Cause cause, double leastNanos) {
         double all = Math.max(FEW, count);
-        Late late = new Late(overLimit / all, overSpare / all);
+        Late late = new Late(overLimit / all, overSpare / all, overLong / all);
         if (count > 0) {
             recentNanos *= 1 + TRACKING_GAIN * (Math.min(overRecent / all, MOST_TRACKED_SHARE) - 0.01 * count / all);
             learn(cause);
@@ -83,6 +89,7 @@ final class DelaySignal {
         overRecent = 0;
         overLimit = 0;
         overSpare = 0;
+        overLong = 0;
         return late;
     }
 

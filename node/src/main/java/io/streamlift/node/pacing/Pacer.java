@@ -254,7 +254,7 @@ public final class Pacer {
         WavePace.Rates rates = waves.rates(longCopies.left(host.nanoTime()));
         longWork.weight = Math.clamp(rates.longToShort(), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
         busyGiants.weight = BUSY_GIANTS_WEIGHT * (longWork.weight + shortWork.weight);
-        pace.setOwnFloor(rates.floor());
+        pace.setOwnFloors(rates.floor(), rates.noisyFloor());
         pace.setAim(rates.aim());
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
         budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : rates.due());

@@ -14,7 +14,10 @@ import io.streamlift.node.stats.Timing;
  * integral controller on the logarithm of the rate, which is steady when that share is a little smaller.
  *
  * <p>A node times only about half of what a wave adds to an append, and the harm grows faster than the pace. So the whole margin is there
- * only to reach the {@linkplain #setAim aim}, and its own work passes that only while the waits have hardly risen.
+ * only to reach the {@linkplain #setAim aim}, and its own work passes that only while the waits have hardly risen, and it leads
+ * few appends. Under load, the harm of going faster falls on its targets' appends as much as on its own.
+ *
+ * <p>Where {@link HostNoise} shows that slowing down does not help, the floors rise to what ends a wave in time.
  *
  * <p>Work at an even pace does harm that lasts, while a stall of the machine comes and goes at any pace. So the share is taken four
  * times a second, and counts in full only as far as it has lasted. See journal/pacing-by-latency.md and journal/even-waves.md.
@@ -54,6 +57,9 @@ public final class RateController {
     private static final double DECAY = 0.12;
     private static final double SMOOTHING = 0.5;
 
+    /** A shard that leads this many appends a second is under load. */
+    private static final double LOADED_APPENDS = 500;
+
     private static final int IDLE_STEPS = 4;
     private static final int LASTING_STEPS = 12;
     /** In a process's first seconds of work its code is still being compiled. The rate then starts at the floor, and no delay is learnt. */
@@ -63,11 +69,14 @@ public final class RateController {
     private final DelaySignal flushes = new DelaySignal();
     private final DelaySignal loop = new DelaySignal();
     private final Inflows inflows = new Inflows();
+    private final HostNoise noise = new HostNoise();
     private double rate = FLOOR;
     private double ownFloor = 2 * FLOOR;
+    private double noisyFloor;
     private double aim = Double.MAX_VALUE;
     private double timesTheAim = 1;
     private double usedRate;
+    private double appendRate;
     private double noisePermille;
     private double lastPermille;
     private double lastingPermille;
@@ -106,12 +115,17 @@ public final class RateController {
 
     /** Most streams go to two nodes. */
     double ownRate() {
-        return Math.max(ownFloor, Math.min(2 * rate, timesTheAim * aim));
+        return Math.max(floor(), Math.min(2 * rate, timesTheAim * aim));
     }
 
-    /** Takes what the shard may send whatever the strain. */
-    void setOwnFloor(double floor) {
+    private double floor() {
+        return noise.drownsFeedback() ? Math.max(ownFloor, noisyFloor) : ownFloor;
+    }
+
+    /** Takes what the shard may send whatever the strain, and what it may send if the strain is not of its making. */
+    void setOwnFloors(double floor, double onNoisyHost) {
         ownFloor = floor;
+        noisyFloor = onNoisyHost;
     }
 
     /** Takes the rate at which the shard would end its own work soon enough. */
@@ -131,7 +145,9 @@ public final class RateController {
         if (++ticks < TICKS_PER_STEP) {
             return false;
         }
-        boolean cut = step(Math.max(inflows.step(stepMillis, rate()), sent / 2) * 1e3 / (double) stepMillis);
+        appendRate += SMOOTHING * (appends.waits() * 1e3 / (double) stepMillis - appendRate);
+        double received = inflows.step(stepMillis, rate(), noise.drownsFeedback());
+        boolean cut = step(Math.max(received, sent / 2) * 1e3 / (double) stepMillis);
         ticks = 0;
         stepMillis = 0;
         sent = 0;
@@ -149,6 +165,7 @@ public final class RateController {
                 : flooredSteps >= LASTING_STEPS && coldSteps == 0 ? Cause.LEAST_WORK : Cause.UNKNOWN;
 
         Late late = judgeWaits(cause);
+        noise.step(cause, late.overLong(), storageWasBehind);
         double permille = countedPermille(late);
         if (cause != Cause.UNKNOWN) {
             noisePermille = Math.min(MOST_NOISE_PERMILLE, noisePermille + NOISE_SMOOTHING * (permille - noisePermille));
@@ -161,12 +178,14 @@ public final class RateController {
         double first = coldSteps > 0 && stepsSinceAppend < IDLE_STEPS ? FLOOR : FIRST;
         double ceiling = Math.max(Math.max(first, HEADROOM * usedRate), rate * (1 - DECAY));
         // Below the floors a cut changes nothing, and would only delay the next rise.
-        double least = Math.min(ownFloor / 2, inflows.waveRate());
+        double least = Math.min(floor() / 2, inflows.waveRate());
         double before = rate;
         rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), least, Math.max(least, ceiling));
         double spareStrain = Math.min(MOST_PASSING_PERMILLE, 1000 * late.overSpare()) / TOLERATED_PERMILLE;
-        timesTheAim = Math.max(1, Math.min(timesTheAim * factorFor(spareStrain), 2 * rate / aim));
-        flooredSteps = Math.clamp(flooredSteps + (rate < 1.2 * least ? 1 : -1), 0, LASTING_STEPS);
+        double mostTimes = appendRate < LOADED_APPENDS ? 2 * rate / aim : 1;
+        timesTheAim = Math.max(1, Math.min(timesTheAim * factorFor(spareStrain), mostTimes));
+        boolean floored = rate < 1.2 * least && !noise.drownsFeedback();
+        flooredSteps = Math.clamp(flooredSteps + (floored ? 1 : -1), 0, LASTING_STEPS);
         return factor < 1 && rate < before;
     }
 
@@ -176,7 +195,7 @@ public final class RateController {
 
     /** How many of this step's waits were too long, of the kind that did worst. */
     private Late judgeWaits(Cause cause) {
-        stepsSinceAppend = appends.hasWaits() ? 0 : Math.min(IDLE_STEPS, stepsSinceAppend + 1);
+        stepsSinceAppend = appends.waits() > 0 ? 0 : Math.min(IDLE_STEPS, stepsSinceAppend + 1);
         double leastNanos = stepsSinceAppend < IDLE_STEPS ? 0 : UNWATCHED_NANOS;
         return appends.step(cause, 0).max(flushes.step(cause, leastNanos)).max(loop.step(cause, leastNanos));
     }

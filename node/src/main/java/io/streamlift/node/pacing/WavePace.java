@@ -25,15 +25,18 @@ final class WavePace {
 
     private static final double MOST_WAVE_FLOOR = 24 << 20;
 
+    private static final double MOST_NOISY_FLOOR = 32 << 20;
+
     /**
      * In the units of {@link Cost}, a second.
      *
      * @param floor applies whatever the strain
+     * @param noisyFloor applies instead where slowing down does not help. It makes up for all the time that the host has taken.
      * @param aim applies while appends are within their margin
      * @param due is what the operators' deadlines ask
      * @param longToShort the work of long copies other than busy giants, as a multiple of that of starts and short copies
      */
-    record Rates(double floor, double aim, double due, double longToShort) {}
+    record Rates(double floor, double noisyFloor, double aim, double due, double longToShort) {}
 
     final StreamCosts costs = new StreamCosts();
 
@@ -56,20 +59,20 @@ final class WavePace {
 
     Rates rates(LongCopies.Left copies) {
         if (!outlook.hasWaves()) {
-            return new Rates(FLOOR, Double.MAX_VALUE, 0, 1);
+            return new Rates(FLOOR, FLOOR, Double.MAX_VALUE, 0, 1);
         }
         double costOfAStream = costs.ofOneIn(outlook.streamsLeft());
         double shortWork = outlook.streamsLeft() * costOfAStream;
         double longWork = copies.bytes() - copies.busyBytes();
         double left = Math.max(1, shortWork + copies.bytes());
-        double even = Math.min(
-                perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis())),
-                MOST_CATCH_UP * perSecond(done + left, AIM_MILLIS));
+        double inTime = perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis()));
+        double even = Math.min(inTime, MOST_CATCH_UP * perSecond(done + left, AIM_MILLIS));
         double busy = Math.min(
                 MOST_BUSY_RATE,
                 perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
         return new Rates(
                 Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
+                Math.clamp(Math.max(inTime, busy), FLOOR, MOST_NOISY_FLOOR),
                 Math.max(FLOOR, Math.max(even, busy)),
                 outlook.due().rate(costOfAStream, copies.dueBytes()),
                 longWork / Math.max(1, shortWork));

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds a pace with made-up waits. The shard always uses all that it is allowed. */
 class RateControllerTest {
@@ -27,6 +28,7 @@ class RateControllerTest {
     private final RateController pace = new RateController(stats);
     private final SplittableRandom random = new SplittableRandom(7);
     private Timing timing = Timing.JOURNAL_FLUSH;
+    private int waitsPerTick = FLUSHES_PER_TICK;
     private boolean storageIsBehind;
 
     @Test
@@ -173,13 +175,80 @@ class RateControllerTest {
         assertThat(run(120, true, loaded)).allMatch(rate -> rate < 35 * MIB);
     }
 
+    @Test
+    void underLoadItDoesNotPassItsAim() {
+        timing = Timing.APPEND_DURATION;
+        waitsPerTick = 80;
+        pace.setAim(2 * 8 * MIB);
+        run(60, false, _ -> 2);
+
+        assertThat(run(30, true, _ -> 2)).allMatch(rate -> rate <= 8 * MIB).endsWith(8 * MIB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stallsThatComeAtAnyPaceDoNotHoldItBelowItsAim(boolean beganBeforeTheWave) {
+        aimAt(12 * MIB);
+        run(60, false, beganBeforeTheWave ? noisyHost() : _ -> 2);
+
+        assertThat(run(120, true, noisyHost()))
+                .filteredOn(rate -> rate < 12 * MIB)
+                .hasSizeLessThan(beganBeforeTheWave ? 100 : 600);
+    }
+
+    @Test
+    void stallsThatItsWorkCausesHoldItBackOnANoisyHostToo() {
+        aimAt(12 * MIB);
+        DoubleUnaryOperator stalls = rate -> random.nextDouble() < (rate > 8 * MIB ? 0.2 : 0.02) ? 40 : 2;
+        run(60, false, stalls);
+
+        assertThat(run(300, true, stalls)).filteredOn(rate -> rate > 8 * MIB).hasSizeLessThan(300 * 20 / 3);
+    }
+
+    @Test
+    void storageThatFallsBehindLowersItOnANoisyHostToo() {
+        aimAt(12 * MIB);
+        run(60, false, noisyHost());
+        run(10, true, noisyHost());
+
+        storageIsBehind = true;
+
+        assertThat(run(20, true, noisyHost()).getLast()).isEqualTo(RateController.FLOOR);
+    }
+
+    @Test
+    void aNoisyTargetGrantsItsSendersThreeTimesItsFloor() {
+        run(60, false, noisyHost());
+
+        sendToAStrainedShard(64, 40);
+
+        assertThat(64 * pace.rate()).isCloseTo(3 * Inflows.WAVE_FLOOR, withinPercentage(10));
+    }
+
+    private void aimAt(double rate) {
+        pace.setAim(2 * rate);
+        pace.setOwnFloors(2 * RateController.FLOOR, 2 * rate);
+    }
+
+    /** How many waits meet a stall, and how long it is, both change every few seconds. */
+    private DoubleUnaryOperator noisyHost() {
+        double[] spell = {0.1, 100};
+        return _ -> {
+            if (random.nextInt(1_000) == 0) {
+                spell[0] = random.nextDouble(0.02, 0.3);
+                spell[1] = random.nextDouble(30, 300);
+            }
+            return 2 + (random.nextDouble() < spell[0] ? random.nextDouble(spell[1]) : 0);
+        };
+    }
+
     /** Returns the rate after each tick. {@code flushMillis} is given the rate of work. */
     private List<Double> run(int seconds, boolean working, DoubleUnaryOperator flushMillis) {
         List<Double> rates = new ArrayList<>();
         for (long millis = 0; millis < seconds * 1_000L; millis += TICK_MILLIS) {
             double rate = working ? Math.min(MOST, pace.ownRate() / 2) : 0;
             pace.observeAppend();
-            for (int flush = 0; flush < FLUSHES_PER_TICK; flush++) {
+            for (int flush = 0; flush < waitsPerTick; flush++) {
                 stats.record(timing, (long) (1e6 * flushMillis.applyAsDouble(rate)));
             }
             pace.tick(TICK_MILLIS, 2 * rate * TICK_MILLIS / 1e3, storageIsBehind);

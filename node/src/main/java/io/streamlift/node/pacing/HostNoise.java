@@ -1,0 +1,50 @@
+package io.streamlift.node.pacing;
+
+/**
+ * Says whether a shard's long waits come whatever the pace of its background work, as they do on a host that takes its processors
+ * away. Such waits swing by far more than any margin, and feedback that heeded them would hold every wave at its floor for nothing.
+ *
+ * <p>It compares the share of long waits at rest or under the least work with the share under more. See journal/noisy-hosts.md.
+ */
+final class HostNoise {
+    /** With its way to the client and back, a wait this long is past what any append's 99th percentile should be. */
+    static final long LONG_NANOS = 15_000_000;
+
+    private static final double NOISY_SHARE = 0.01;
+
+    /** One stall counts for no more than this share of a step's waits, so a few do not make a machine noisy. */
+    private static final double MOST_SHARE = 0.1;
+
+    /** Work that makes long waits this many times as frequent is their cause. */
+    private static final double BLAMED_RATIO = 3;
+
+    /** Both shares are of about the last eight seconds in which they could be seen. */
+    private static final double SMOOTHING = 0.03;
+
+    /** The work is tried again after about half a minute, since a host may have had a bad spell just then. */
+    private static final double FORGETTING = 0.008;
+
+    /** Storage that has been behind is given this many steps to catch up. */
+    private static final int BEHIND_STEPS = 8;
+
+    private double withoutWork;
+    private double withWork;
+    private int behindSteps;
+
+    void step(DelaySignal.Cause cause, double longShare, boolean storageWasBehind) {
+        double share = Math.min(MOST_SHARE, longShare);
+        behindSteps = storageWasBehind ? BEHIND_STEPS : Math.max(0, behindSteps - 1);
+        if (cause == DelaySignal.Cause.UNKNOWN) {
+            withWork += SMOOTHING * (share - withWork);
+            withoutWork += FORGETTING * Math.min(0, withWork - withoutWork);
+        } else {
+            withoutWork += SMOOTHING * (share - withoutWork);
+            withWork += (cause == DelaySignal.Cause.NO_WORK ? SMOOTHING : FORGETTING) * (withoutWork - withWork);
+        }
+    }
+
+    /** Whether slowing down has been seen not to help. */
+    boolean drownsFeedback() {
+        return withoutWork > NOISY_SHARE && withWork < BLAMED_RATIO * withoutWork && behindSteps == 0;
+    }
+}
