@@ -72,6 +72,11 @@ final class DelaySignal {
         return count;
     }
 
+    /** Whether most of them were long, as they are not when a machine only stalls now and then. */
+    boolean areMostLong() {
+        return 2 * overLong > count;
+    }
+
     /** Judges the waits since the last call. From now on both limits are at least {@code leastNanos}. */
     Late step(Cause cause, double leastNanos) {
         double all = Math.max(FEW, count);

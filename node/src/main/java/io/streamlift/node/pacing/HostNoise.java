@@ -18,22 +18,27 @@ final class HostNoise {
     /** Work that makes long waits this many times as frequent is their cause. */
     private static final double BLAMED_RATIO = 3;
 
+    private static final double ACQUITTED_RATIO = 1.5;
+
     /** Both shares are of about the last eight seconds in which they could be seen. */
     private static final double SMOOTHING = 0.03;
 
     /** The work is tried again after about half a minute, since a host may have had a bad spell just then. */
     private static final double FORGETTING = 0.008;
 
-    /** Storage that has been behind is given this many steps to catch up. */
-    private static final int BEHIND_STEPS = 8;
+    /** A disk that struggles for two steps in a row is no noise, and is given a second or so to catch up. */
+    private static final double DISK_SMOOTHING = 0.25;
+
+    private static final double STRUGGLING = 0.3;
 
     private double withoutWork;
     private double withWork;
-    private int behindSteps;
+    private double diskTrouble;
+    private boolean workIsBlamed;
 
-    void step(DelaySignal.Cause cause, double longShare, boolean storageWasBehind) {
+    void step(DelaySignal.Cause cause, double longShare, boolean diskStruggled) {
         double share = Math.min(MOST_SHARE, longShare);
-        behindSteps = storageWasBehind ? BEHIND_STEPS : Math.max(0, behindSteps - 1);
+        diskTrouble += DISK_SMOOTHING * ((diskStruggled ? 1 : 0) - diskTrouble);
         if (cause == DelaySignal.Cause.UNKNOWN) {
             withWork += SMOOTHING * (share - withWork);
             withoutWork += FORGETTING * Math.min(0, withWork - withoutWork);
@@ -41,10 +46,11 @@ final class HostNoise {
             withoutWork += SMOOTHING * (share - withoutWork);
             withWork += (cause == DelaySignal.Cause.NO_WORK ? SMOOTHING : FORGETTING) * (withoutWork - withWork);
         }
+        workIsBlamed = withWork > (workIsBlamed ? ACQUITTED_RATIO : BLAMED_RATIO) * withoutWork;
     }
 
     /** Whether slowing down has been seen not to help. */
     boolean drownsFeedback() {
-        return withoutWork > NOISY_SHARE && withWork < BLAMED_RATIO * withoutWork && behindSteps == 0;
+        return withoutWork > NOISY_SHARE && !workIsBlamed && diskTrouble < STRUGGLING;
     }
 }

@@ -164,8 +164,9 @@ public final class RateController {
                 ? Cause.NO_WORK
                 : flooredSteps >= LASTING_STEPS && coldSteps == 0 ? Cause.LEAST_WORK : Cause.UNKNOWN;
 
+        boolean diskStruggled = storageWasBehind || flushes.areMostLong();
         Late late = judgeWaits(cause);
-        noise.step(cause, late.overLong(), storageWasBehind);
+        noise.step(cause, late.overLong(), diskStruggled);
         double permille = countedPermille(late);
         if (cause != Cause.UNKNOWN) {
             noisePermille = Math.min(MOST_NOISE_PERMILLE, noisePermille + NOISE_SMOOTHING * (permille - noisePermille));

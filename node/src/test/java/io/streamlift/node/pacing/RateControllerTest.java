@@ -199,7 +199,8 @@ class RateControllerTest {
     @Test
     void stallsThatItsWorkCausesHoldItBackOnANoisyHostToo() {
         aimAt(12 * MIB);
-        DoubleUnaryOperator stalls = rate -> random.nextDouble() < (rate > 8 * MIB ? 0.2 : 0.02) ? 40 : 2;
+        DoubleUnaryOperator stalls =
+                rate -> random.nextDouble() < 0.02 ? 20 : rate > 8 * MIB && random.nextDouble() < 0.2 ? 60 : 2;
         run(60, false, stalls);
 
         assertThat(run(300, true, stalls)).filteredOn(rate -> rate > 8 * MIB).hasSizeLessThan(300 * 20 / 3);
@@ -217,12 +218,17 @@ class RateControllerTest {
     }
 
     @Test
-    void aNoisyTargetGrantsItsSendersThreeTimesItsFloor() {
-        run(60, false, noisyHost());
+    void aNoisyTargetGrantsItsSendersAtLeastThreeTimesItsFloor() {
+        DoubleUnaryOperator host = noisyHost();
+        run(60, false, host);
 
-        sendToAStrainedShard(64, 40);
-
-        assertThat(64 * pace.rate()).isCloseTo(3 * Inflows.WAVE_FLOOR, withinPercentage(10));
+        for (int tick = 0; tick < 600; tick++) {
+            IntStream.range(0, 64).forEach(node -> pace.received(node, pace.rate() * TICK_MILLIS / 1e3));
+            pace.observeAppend();
+            IntStream.range(0, waitsPerTick).forEach(_ -> stats.record(timing, (long) (1e6 * host.applyAsDouble(0))));
+            pace.tick(TICK_MILLIS, 0, false);
+            assertThat(tick < 20 || 64 * pace.rate() > 2.7 * Inflows.WAVE_FLOOR).isTrue();
+        }
     }
 
     private void aimAt(double rate) {
