@@ -27,7 +27,11 @@ final class ActiveFirst {
     /** Each visit misses the processor's cache, and appends wait for the step. */
     private static final int VISITS_PER_STEP = 256;
 
-    private static final long STEP_GAP_MILLIS = 1;
+    /** Between the steps of the first round, for which the wave waits. It then takes about a twentieth of a loop. */
+    private static final long FIRST_GAP_MILLIS = 2;
+
+    /** A later round finds few streams, and nothing waits for it. */
+    private static final long LATER_GAP_MILLIS = 16;
 
     /** The filter then takes 128 KiB, and mistakes one stream in a hundred for another on a node with 10,000 active ones. */
     private static final int FILTER_BITS = 1 << 20;
@@ -61,7 +65,7 @@ final class ActiveFirst {
 
     /** {@code queued} runs once the first round's streams are waiting for their turns. */
     void start(Runnable queued) {
-        beginRound(queued);
+        beginRound(FIRST_GAP_MILLIS, queued);
     }
 
     /** Whether the stream has its place already. A second start would be paid for, and would count towards the wave's deadline. */
@@ -74,14 +78,14 @@ final class ActiveFirst {
         awaitingRound.add(task);
     }
 
-    private void beginRound(Runnable queued) {
+    private void beginRound(long gapMillis, Runnable queued) {
         if (!wave.isListed()) {
             return;
         }
         unfinished = 1;
         List<List<List<StreamName>>> byShard = new ArrayList<>(Collections.nCopies(shards.count(), List.of()));
         shards.ask(
-                (shard, done) -> shard.leaders().surveyActive(byHeat -> {
+                (shard, done) -> shard.leaders().surveyActive(gapMillis, byHeat -> {
                     byShard.set(shard.context().index, byHeat);
                     done.run();
                 }),
@@ -89,7 +93,7 @@ final class ActiveFirst {
                     if (asked.cardinality() > FILTER_BITS / 8) {
                         asked.clear();
                     }
-                    new Round(byShard, queued).fillPage();
+                    new Round(byShard, gapMillis, queued).fillPage();
                 });
     }
 
@@ -97,10 +101,12 @@ final class ActiveFirst {
     private final class Round {
         private final ArrayDeque<Iterator<StreamName>> lists = new ArrayDeque<>();
         private final List<StreamName> page = new ArrayList<>();
+        private final long gapMillis;
         private final Runnable queued;
         private int hotLeft;
 
-        Round(List<List<List<StreamName>>> byShard, Runnable queued) {
+        Round(List<List<List<StreamName>>> byShard, long gapMillis, Runnable queued) {
+            this.gapMillis = gapMillis;
             this.queued = queued;
             for (int heat = ActiveStreams.HOT; heat >= 0; heat--) {
                 for (List<List<StreamName>> byHeat : byShard) {
@@ -123,7 +129,7 @@ final class ActiveFirst {
                 }
             }
             if (page.size() < PAGE && !lists.isEmpty()) {
-                shards.home().host.schedule(STEP_GAP_MILLIS, this::fillPage);
+                shards.home().host.schedule(gapMillis, this::fillPage);
             } else {
                 wave.findAmong(List.copyOf(page), this::take);
             }
@@ -141,7 +147,7 @@ final class ActiveFirst {
             }
             page.clear();
             if (items != null && !lists.isEmpty()) {
-                shards.home().host.schedule(STEP_GAP_MILLIS, this::fillPage);
+                shards.home().host.schedule(gapMillis, this::fillPage);
             } else {
                 queued.run();
                 finishOne();
@@ -154,7 +160,7 @@ final class ActiveFirst {
             while (!awaitingRound.isEmpty()) {
                 awaitingRound.remove().run();
             }
-            shards.home().host.schedule(ROUND_GAP_MILLIS, () -> beginRound(() -> {}));
+            shards.home().host.schedule(ROUND_GAP_MILLIS, () -> beginRound(LATER_GAP_MILLIS, () -> {}));
         }
     }
 

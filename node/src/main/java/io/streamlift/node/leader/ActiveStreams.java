@@ -25,12 +25,11 @@ public final class ActiveStreams {
     /** Each visit misses the processor's cache, so a step takes about 0.1 ms. */
     private static final int VISITS_PER_STEP = 256;
 
-    private static final long STEP_GAP_MILLIS = 2;
-
     /** Of each heat. The others wait for their turn by name. */
     private static final int MAX_STREAMS = 16_384;
 
     private final LeaderContext shard;
+    private final long stepGapMillis;
     private final Consumer<List<List<StreamName>>> done;
     private final List<Replica> replicas;
     private final long lastingUntilMillis;
@@ -41,8 +40,9 @@ public final class ActiveStreams {
     private int nextRow;
 
     /** {@code done} is given the streams by heat, which is the logarithm of their recent events, from 0 to {@link #HOT}. */
-    ActiveStreams(LeaderContext shard, Consumer<List<List<StreamName>>> done) {
+    ActiveStreams(LeaderContext shard, long stepGapMillis, Consumer<List<List<StreamName>>> done) {
         this.shard = shard;
+        this.stepGapMillis = stepGapMillis;
         this.done = done;
         replicas = shard.cache.all();
         lastingUntilMillis = shard.clock.now() - ACTIVE_MILLIS + Limits.ID_MEMORY_MILLIS;
@@ -69,7 +69,7 @@ public final class ActiveStreams {
                 list.add(shard.rows.stream(row));
             }
         }
-        shard.host.schedule(STEP_GAP_MILLIS, this::step);
+        shard.host.schedule(stepGapMillis, this::step);
     }
 
     private @Nullable List<StreamName> listFor(@Nullable RecentIds ids) {

@@ -192,8 +192,8 @@ public final class Leaders {
     }
 
     /** See {@link ActiveStreams}. */
-    public void surveyActive(Consumer<List<List<StreamName>>> byHeat) {
-        new ActiveStreams(shard, byHeat).step();
+    public void surveyActive(long stepGapMillis, Consumer<List<List<StreamName>>> byHeat) {
+        new ActiveStreams(shard, stepGapMillis, byHeat).step();
     }
 
     public void tick() {

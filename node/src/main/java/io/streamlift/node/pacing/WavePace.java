@@ -17,6 +17,11 @@ final class WavePace {
     private static final long LEAST_BUSY_MILLIS = 4_000;
     private static final double MOST_BUSY_RATE = 64 << 20;
 
+    /** In a wave's first seconds its code is cold on every node, and streams are still being counted and surveyed. */
+    private static final double EASING_MILLIS = 8_000;
+
+    private static final double LEAST_EASED_SHARE = 0.04;
+
     /** What a shard may send whatever the strain, for handing back and cleaning up. */
     private static final double FLOOR = 2 * RateController.FLOOR;
 
@@ -42,6 +47,7 @@ final class WavePace {
 
     private WaveOutlook outlook = WaveOutlook.NONE;
     private double done;
+    private long inWavesMillis;
 
     void expect(WaveOutlook latest) {
         if (!outlook.hasWaves()) {
@@ -50,11 +56,18 @@ final class WavePace {
         if (!outlook.hasWaves() || latest.ageMillis() < outlook.ageMillis()) {
             done = 0;
         }
+        inWavesMillis = outlook.hasWaves() ? inWavesMillis + Math.max(0, latest.ageMillis() - outlook.ageMillis()) : 0;
         outlook = latest;
     }
 
     void spent(double cost) {
         done += cost;
+    }
+
+    /** The share of its rates that a shard under load should take by now. A wave that joins others does not begin that anew. */
+    double easedShare() {
+        double elapsed = (double) inWavesMillis / EASING_MILLIS;
+        return outlook.hasWaves() ? Math.clamp(elapsed * elapsed, LEAST_EASED_SHARE, 1) : 1;
     }
 
     Rates rates(LongCopies.Left copies) {
