@@ -149,6 +149,7 @@ final class Launcher {
                     "-XX:+UseZGC",
                     "-XX:InitialRAMPercentage=0",
                     "-XX:ZCollectionIntervalMinor=15",
+                    "-XX:-ZProactive",
                     "-XX:ZUncommitDelay=20"));
         }
         flags.addAll(overrides);
