@@ -20,8 +20,11 @@ final class HostNoise {
 
     private static final double ACQUITTED_RATIO = 1.5;
 
-    /** Both shares are of about the last eight seconds in which they could be seen. */
+    /** A share is of about the last eight seconds in which it could be seen. */
     private static final double SMOOTHING = 0.03;
+
+    /** The least work seldom lasts that long. */
+    private static final double BRIEF_SMOOTHING = 0.15;
 
     /** The work is tried again after about half a minute, since a host may have had a bad spell just then. */
     private static final double FORGETTING = 0.008;
@@ -39,12 +42,19 @@ final class HostNoise {
     void step(DelaySignal.Cause cause, double longShare, boolean diskStruggled) {
         double share = Math.min(MOST_SHARE, longShare);
         diskTrouble += DISK_SMOOTHING * ((diskStruggled ? 1 : 0) - diskTrouble);
-        if (cause == DelaySignal.Cause.UNKNOWN) {
-            withWork += SMOOTHING * (share - withWork);
-            withoutWork += FORGETTING * Math.min(0, withWork - withoutWork);
-        } else {
-            withoutWork += SMOOTHING * (share - withoutWork);
-            withWork += (cause == DelaySignal.Cause.NO_WORK ? SMOOTHING : FORGETTING) * (withoutWork - withWork);
+        switch (cause) {
+            case NO_WORK -> {
+                withoutWork += SMOOTHING * (share - withoutWork);
+                withWork = withoutWork;
+            }
+            case LEAST_WORK -> {
+                withoutWork += BRIEF_SMOOTHING * (share - withoutWork);
+                withWork += FORGETTING * (withoutWork - withWork);
+            }
+            case UNKNOWN -> {
+                withWork += SMOOTHING * (share - withWork);
+                withoutWork += FORGETTING * Math.min(0, withWork - withoutWork);
+            }
         }
         workIsBlamed = withWork > (workIsBlamed ? ACQUITTED_RATIO : BLAMED_RATIO) * withoutWork;
     }

@@ -202,8 +202,9 @@ class RateControllerTest {
         DoubleUnaryOperator stalls =
                 rate -> random.nextDouble() < 0.02 ? 20 : rate > 8 * MIB && random.nextDouble() < 0.2 ? 60 : 2;
         run(60, false, stalls);
+        run(10, true, stalls);
 
-        assertThat(run(300, true, stalls)).filteredOn(rate -> rate > 8 * MIB).hasSizeLessThan(300 * 20 / 3);
+        assertThat(run(300, true, stalls)).allMatch(rate -> rate < 10 * MIB);
     }
 
     @Test

@@ -81,6 +81,25 @@ class WavePaceTest {
         assertThat(play(WavePace.Rates::floor)).isLessThanOrEqualTo(USUAL_MILLIS);
     }
 
+    @Test
+    void aWaveIsEasedIntoOnceHoweverManyJoinIt() {
+        assertThat(easedShareAt(0)).isLessThan(0.1);
+        assertThat(easedShareAt(4_000)).isEqualTo(0.25);
+        assertThat(easedShareAt(0)).isEqualTo(0.25);
+        assertThat(easedShareAt(4_000)).isEqualTo(1);
+
+        pace.expect(WaveOutlook.NONE);
+
+        assertThat(pace.easedShare()).isEqualTo(1);
+        assertThat(easedShareAt(0)).isLessThan(0.1);
+    }
+
+    private double easedShareAt(long ageMillis) {
+        var goal = new WaveOutlook.Goal(1, USUAL_MILLIS);
+        pace.expect(new WaveOutlook(1_000, ageMillis, goal, new WaveOutlook.Goal(0, 0)));
+        return pace.easedShare();
+    }
+
     private static void add(ArrayDeque<Long> streams, int count, LongSupplier bytes) {
         LongStream.generate(bytes).limit(count).forEach(streams::add);
     }
