@@ -65,6 +65,11 @@ record LoopHost(
     }
 
     @Override
+    public void favourAppends(boolean favour) {
+        loop.setShortOfTime(favour);
+    }
+
+    @Override
     public boolean isDiskHanging() {
         return registry.isDiskHanging();
     }

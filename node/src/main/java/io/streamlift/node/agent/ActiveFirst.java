@@ -40,6 +40,9 @@ final class ActiveFirst {
     interface Wave {
         boolean isListed();
 
+        /** How long to rest between two questions to the registry. */
+        long restMillis();
+
         /** Asks the registry which of the streams it has yet to move. The answer is null if there was none. */
         void findAmong(List<StreamName> streams, Consumer<@Nullable List<WorkItem>> found);
 
@@ -147,7 +150,7 @@ final class ActiveFirst {
             }
             page.clear();
             if (items != null && !lists.isEmpty()) {
-                shards.home().host.schedule(gapMillis, this::fillPage);
+                shards.home().host.schedule(Math.max(gapMillis, wave.restMillis()), this::fillPage);
             } else {
                 queued.run();
                 finishOne();

@@ -31,6 +31,15 @@ final class JobPoller {
     /** A loop takes a page in at once, and appends wait meanwhile. So a wave that is in no hurry has small ones. */
     private static final int UNHURRIED_PAGE = 128;
 
+    /**
+     * Under load such a wave rests this long between pages, divided among the node's shards. Nothing needs thousands of streams in its
+     * first seconds, and fetching them at once, in cold code, was the worst that a wave did to appends.
+     */
+    private static final long REST_MILLIS = 160;
+
+    /** A page by name is a quarter as long as one of active streams, and must keep up with a large wave. */
+    private static final int RESTS_BY_NAME = 4;
+
     private static final long PAUSE_MILLIS = 300;
 
     /** Copies that have left are kept for a while, so most passes over them find nothing to do. */
@@ -62,6 +71,16 @@ final class JobPoller {
         @Override
         public boolean isListed() {
             return listed;
+        }
+
+        @Override
+        public long restMillis() {
+            return isUnhurried() && home.pacer.pace.isUnderLoad() ? REST_MILLIS / shards.count() : 0;
+        }
+
+        /** A deadline may be given later, so this goes by the latest listing. */
+        boolean isUnhurried() {
+            return job.kind() == Job.Kind.WAVE && !hurried.contains(job.id());
         }
 
         /**
@@ -113,8 +132,7 @@ final class JobPoller {
                 pause();
             } else if (listed && !asking && !atEnd) {
                 asking = true;
-                boolean unhurried = job.kind() == Job.Kind.WAVE && job.paced() && job.millisLeft() == 0;
-                int page = unhurried ? UNHURRIED_PAGE : PAGE;
+                int page = isUnhurried() ? UNHURRIED_PAGE : PAGE;
                 home.host.ask(
                         new NodeRequest.FindWork(
                                 home.self(), job.id(), after, page, avoided, List.of(), firstPass, stragglers),
@@ -137,6 +155,15 @@ final class JobPoller {
                 active.afterRound(pageOut());
             }
             share(others, Precedence.USUAL, pageOut());
+            long restMillis = restMillis() / RESTS_BY_NAME;
+            if (restMillis > 0) {
+                home.host.schedule(restMillis, this::pullWhenHungry);
+            } else {
+                pullWhenHungry();
+            }
+        }
+
+        void pullWhenHungry() {
             shards.ask(
                     (shard, ready) -> shard.moveScheduler().whenHungry(job, ready),
                     () -> gatherAvoided(() -> {
@@ -179,6 +206,7 @@ final class JobPoller {
     private final ShardContext home;
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
     private final WaveSchedule schedule = new WaveSchedule();
+    private List<Long> hurried = List.of();
     private NodeList avoided = NodeList.EMPTY;
     private NodeList stragglers = NodeList.EMPTY;
     private List<Job> limits = List.of();
@@ -260,6 +288,10 @@ final class JobPoller {
     private void hurry(List<Job> jobs) {
         List<Job> waves =
                 jobs.stream().filter(job -> job.kind() == Job.Kind.WAVE).toList();
+        hurried = waves.stream()
+                .filter(wave -> !wave.paced() || wave.millisLeft() > 0)
+                .map(Job::id)
+                .toList();
         if (hadWaves || !waves.isEmpty()) {
             hadWaves = !waves.isEmpty();
             WaveOutlook outlook = schedule.outlook(waves, shards.count(), home.nowMillis());

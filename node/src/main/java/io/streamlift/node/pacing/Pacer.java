@@ -256,8 +256,10 @@ public final class Pacer {
         busyGiants.weight = BUSY_GIANTS_WEIGHT * (longWork.weight + shortWork.weight);
         pace.setOwnFloors(rates.floor(), rates.noisyFloor());
         pace.setAim(rates.aim());
+        double ownRate = pace.ownRate() * (pace.isUnderLoad() ? waves.easedShare() : 1);
+        host.favourAppends(pace.isUnderLoad() && waves.isUnderWay());
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
-        budgets.setRates(isSlow() ? 2 * TRICKLE : pace.ownRate(), isSlow() ? 0 : rates.due());
+        budgets.setRates(isSlow() ? 2 * TRICKLE : ownRate, isSlow() ? 0 : rates.due());
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
         List.of(busyGiants, longWork, shortWork).forEach(this::reviewCapped);
     }

@@ -133,6 +133,10 @@ public final class RateController {
         aim = ownRate;
     }
 
+    public boolean isUnderLoad() {
+        return appendRate >= LOADED_APPENDS;
+    }
+
     double repairRate() {
         return inflows.repairRate();
     }
@@ -183,7 +187,7 @@ public final class RateController {
         double before = rate;
         rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), least, Math.max(least, ceiling));
         double spareStrain = Math.min(MOST_PASSING_PERMILLE, 1000 * late.overSpare()) / TOLERATED_PERMILLE;
-        double mostTimes = appendRate < LOADED_APPENDS ? 2 * rate / aim : 1;
+        double mostTimes = isUnderLoad() ? 1 : 2 * rate / aim;
         timesTheAim = Math.max(1, Math.min(timesTheAim * factorFor(spareStrain), mostTimes));
         boolean floored = rate < 1.2 * least && !noise.drownsFeedback();
         flooredSteps = Math.clamp(flooredSteps + (floored ? 1 : -1), 0, LASTING_STEPS);

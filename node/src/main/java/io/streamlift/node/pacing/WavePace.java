@@ -9,7 +9,7 @@ final class WavePace {
     private static final long AIM_MILLIS = 112_000;
 
     /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
-    private static final double MOST_CATCH_UP = 1.25;
+    private static final double MOST_CATCH_UP = 1.5;
 
     /** Busy giants have this long. The shard's other work waits for them, so it seldom needs much more than its even pace. */
     private static final long BUSY_MILLIS = 15_000;
@@ -64,10 +64,14 @@ final class WavePace {
         done += cost;
     }
 
+    boolean isUnderWay() {
+        return outlook.hasWaves();
+    }
+
     /** The share of its rates that a shard under load should take by now. A wave that joins others does not begin that anew. */
     double easedShare() {
         double elapsed = (double) inWavesMillis / EASING_MILLIS;
-        return outlook.hasWaves() ? Math.clamp(elapsed * elapsed, LEAST_EASED_SHARE, 1) : 1;
+        return isUnderWay() ? Math.clamp(elapsed * elapsed, LEAST_EASED_SHARE, 1) : 1;
     }
 
     Rates rates(LongCopies.Left copies) {

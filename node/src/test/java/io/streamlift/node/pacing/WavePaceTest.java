@@ -70,7 +70,7 @@ class WavePaceTest {
 
         play(WavePace.Rates::aim);
 
-        assertThat(ratesBySecond).allMatch(rate -> rate < 1.3 * 36_000 * (Pacer.START_COST + 16_000) / 112);
+        assertThat(ratesBySecond).allMatch(rate -> rate < 1.55 * 36_000 * (Pacer.START_COST + 16_000) / 112);
     }
 
     @ParameterizedTest

@@ -75,6 +75,11 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
     }
 
     @Override
+    public void favourAppends(boolean favour) {
+        host.favourAppends(favour);
+    }
+
+    @Override
     public boolean isDiskHanging() {
         return host.isDiskHanging();
     }

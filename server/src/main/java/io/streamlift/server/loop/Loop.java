@@ -48,6 +48,7 @@ public final class Loop implements Executor {
     private long turnBeganNanos = System.nanoTime();
     private SpareWork spareWork = _ -> false;
     private boolean isSpareWorkDue;
+    private boolean isShortOfTime;
 
     public Loop(String name) {
         this(name, () -> 0);
@@ -82,6 +83,15 @@ public final class Loop implements Executor {
     /** Names the loop's one kind of spare work. Any thread. */
     public void doInSpareTime(SpareWork work) {
         execute(() -> spareWork = work);
+    }
+
+    /** Says whether spare work should be kept to the least. Only on the loop. */
+    public void setShortOfTime(boolean isShort) {
+        isShortOfTime = isShort;
+    }
+
+    public boolean isShortOfTime() {
+        return isShortOfTime;
     }
 
     /** Flushes one of this loop's channels at the end of the turn. Only on the loop. */

@@ -20,8 +20,11 @@ public final class HeapSizer {
 
     private static final String SOFT_LIMIT = "SoftMaxHeapSize";
 
-    /** A few seconds of what a loop allocates when it is as busy as it can be. */
-    private static final long ROOM_BYTES_A_LOOP = 768 << 20;
+    /**
+     * What a busy loop allocates in about fifteen seconds. Each collection delays the appends of some 30 ms, so they must be that rare
+     * to stay out of the 99th percentile. See journal/what-a-wave-costs-appends.md.
+     */
+    private static final long ROOM_BYTES_A_LOOP = 2L << 30;
 
     private final HotSpotDiagnosticMXBean jvm;
     private final List<MemoryPoolMXBean> generations = ManagementFactory.getMemoryPoolMXBeans().stream()

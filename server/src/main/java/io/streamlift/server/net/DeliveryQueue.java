@@ -23,6 +23,9 @@ final class DeliveryQueue implements Loop.SpareWork {
 
     static final long LONGEST_GAP_NANOS = 8_000_000;
 
+    /** While a wave takes its time, a busy loop wins some back by gaps this many times as long as its own, which need fewer packets. */
+    static final int SHORT_OF_TIME_MULTIPLE = 5;
+
     private final Loop loop;
     private final LongSupplier clock;
 
@@ -66,7 +69,8 @@ final class DeliveryQueue implements Loop.SpareWork {
         }
         leftInRound = waiting.size();
         long ownGapNanos = Math.min(LONGEST_OWN_GAP_NANOS, (leftInRound - 1) * GAP_NANOS_PER_CONNECTION);
-        nextRoundNanos = nowNanos + Math.clamp(TURNS * loop.spacingNanos(), ownGapNanos, LONGEST_GAP_NANOS);
+        long gapNanos = Math.clamp(TURNS * loop.spacingNanos(), ownGapNanos, LONGEST_GAP_NANOS);
+        nextRoundNanos = nowNanos + Math.max(gapNanos, loop.isShortOfTime() ? SHORT_OF_TIME_MULTIPLE * ownGapNanos : 0);
         return true;
     }
 

@@ -57,6 +57,14 @@ class DeliveryQueueTest {
     }
 
     @Test
+    void aLoopThatIsShortOfTimeLeavesLongerGapsButNotForALoneSubscriber() {
+        loop.setShortOfTime(true);
+
+        aLoneSubscriberNeverWaits();
+        assertGapAfterRoundOf(100, DeliveryQueue.SHORT_OF_TIME_MULTIPLE * DeliveryQueue.LONGEST_OWN_GAP_NANOS);
+    }
+
+    @Test
     void whatWaitsForAGapIsWrittenThoughNothingFollows() throws InterruptedException {
         DeliveryQueue real = new DeliveryQueue(loop, System::nanoTime);
         loop.doInSpareTime(real);

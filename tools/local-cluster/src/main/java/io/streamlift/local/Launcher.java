@@ -143,7 +143,6 @@ final class Launcher {
                 "-Xmx" + heapMib + "m"));
         // These and the collector's are explained in bin/streamlift.
         flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
-        flags.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
         if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
             flags.addAll(List.of(
                     "-XX:+UseZGC",

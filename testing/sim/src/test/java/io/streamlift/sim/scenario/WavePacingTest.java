@@ -14,7 +14,9 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a wave moves first, whom a strained node holds up, and what a deadline overrides. */
@@ -195,6 +197,46 @@ class WavePacingTest {
         cluster.startWave(prefix("giant/").withFinishIn(2_000).withCap(1 << 20));
         cluster.runFor(ofSeconds(10));
         assertThat(count("copied_bytes_total")).isBetween(1L, 11L << 20);
+    }
+
+    /** At the least even pace these streams take 18 s, and at the floor twice as long. */
+    @Test
+    void hostsThatStopEveryNodeNowAndThenDoNotSlowAWave() {
+        streamsOnA("idle/", 6_000);
+        List<Traffic> traffic = Stream.of("a", "b", "c")
+                .map(node -> new Traffic(cluster, cluster.createStreamOn(node), ofMillis(10)))
+                .toList();
+        SplittableRandom random = new SplittableRandom(1);
+        IntStream.range(0, 5).forEach(_ -> runOnNoisyHosts(random, 20));
+
+        long wave = cluster.startWave(prefix("idle/"));
+        IntStream.range(0, 11).forEach(spell -> runOnNoisyHosts(random, 30 + 4 * spell));
+
+        assertThat(cluster.wave(wave).upgraded()).isEqualTo(6_000);
+        traffic.forEach(Traffic::finishWithNothingLost);
+    }
+
+    private void runOnNoisyHosts(SplittableRandom random, int stopMillis) {
+        Stream.of("a", "b", "c")
+                .forEach(node -> cluster.node(node).stutter(ofMillis(stopMillis), random.nextDouble(0.05, 0.25)));
+        cluster.runFor(ofSeconds(2));
+    }
+
+    @Test
+    void aNodeUnderLoadEasesIntoAWaveAndKeepsToItsEvenPace() {
+        streamsOnA("idle/", 2_000);
+        var traffic = new Traffic(cluster, cluster.createStreamOn("a"), ofMillis(1));
+        cluster.runFor(ofSeconds(2));
+
+        long wave = cluster.startWave(prefix("idle/"));
+
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.wave(wave).upgraded()).isBetween(1L, 200L);
+        cluster.runFor(ofSeconds(6));
+        assertThat(cluster.wave(wave).upgraded()).isBetween(800L, 1_500L);
+        cluster.runFor(ofSeconds(4));
+        assertThat(cluster.wave(wave).upgraded()).isEqualTo(2_000);
+        traffic.finishWithNothingLost();
     }
 
     private static WaveSpec prefix(String prefix) {
