@@ -57,10 +57,10 @@ class DeliveryQueueTest {
     }
 
     @Test
-    void aLoopThatIsShortOfTimeLeavesLongerGapsButNotForALoneSubscriber() {
+    void aLoopThatIsShortOfTimeLeavesLongerGaps() {
         loop.setShortOfTime(true);
 
-        aLoneSubscriberNeverWaits();
+        assertGapAfterRoundOf(2, DeliveryQueue.SHORT_OF_TIME_MULTIPLE * DeliveryQueue.GAP_NANOS_PER_CONNECTION);
         assertGapAfterRoundOf(100, DeliveryQueue.SHORT_OF_TIME_MULTIPLE * DeliveryQueue.LONGEST_OWN_GAP_NANOS);
     }
 
