@@ -31,7 +31,7 @@ enum Contender {
             case STREAMLIFT, KAFKA -> List.of(part.label());
             case KAFKA_FLUSH -> List.of(part.label(), "flush");
             case KEYED -> List.of(part.label(), "keyed");
-            case KEYED_FLUSH -> List.of(part.label(), "flush", "keyed");
+            case KEYED_FLUSH -> List.of(part.label(), "flush", "keyed", "keyed-flush");
         };
         return this == STREAMLIFT ? new Tuning(Map.of()) : Tuning.of(cases, overrides);
     }

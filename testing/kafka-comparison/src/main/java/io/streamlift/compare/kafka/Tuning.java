@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** The settings in force for one case, by name. */
 public record Tuning(Map<String, String> settings) {
-    private static final Pattern CASE = Pattern.compile("^(flush|keyed|steady|many|change)\\.");
+    private static final Pattern CASE = Pattern.compile("^(flush|keyed|keyed-flush|steady|many|change)\\.");
 
     /**
      * Takes the file's settings, then the overrides, which are named in the same way.
