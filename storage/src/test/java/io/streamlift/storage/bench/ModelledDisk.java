@@ -3,12 +3,12 @@ package io.streamlift.storage.bench;
 import io.streamlift.storage.engine.Volume;
 import io.streamlift.storage.file.Folder;
 import io.streamlift.storage.file.OpenFile;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.LongStream;
 
 /**
  * A disk of 125 MiB/s that serves flushes in the order they come. Nothing is really flushed, so neither the machine's disk nor its
@@ -19,13 +19,13 @@ final class ModelledDisk {
     private static final long FLUSH_NANOS = 100_000;
     private static final long WINDOW_NANOS = 100_000_000;
 
-    private final LongStream.Builder journalWaitMicros = LongStream.builder();
+    private final List<Long> journalWaitMicros = new ArrayList<>();
     private final Map<Long, Long> bytesByWindow = new HashMap<>();
     private long freeAtNanos = System.nanoTime();
 
-    /** For each flush of the journal, how long the disk still needed for what was ahead of it. */
+    /** For each flush of the journal so far, how long the disk still needed for what was ahead of it. */
     synchronized long[] journalWaitMicros() {
-        return journalWaitMicros.build().toArray();
+        return journalWaitMicros.stream().mapToLong(Long::longValue).toArray();
     }
 
     /** The rate, in MB/s, of each tenth of a second, in rising order. */
