@@ -3,7 +3,7 @@ import argparse, base64, collections, datetime, glob, json, os, re, shutil, sign
 
 p = argparse.ArgumentParser(description=__doc__)
 for name, default in dict(tree='.', dir=tempfile.gettempdir(), rate=500_000, seconds=60, streams=1_000_000, lead_in=1.0, flags='', detail=0,
-                          limit=600).items():
+                          limit=600, loops=0).items():
     p.add_argument('--' + name.replace('_', '-'), default=default, type=type(default))
 a = p.parse_args()
 home = tempfile.mkdtemp(dir=a.dir)
@@ -17,10 +17,12 @@ for phase in file['phases'][:2]:
 file['phases'][2].update(seconds=min(60, seconds), append_rate=a.rate)
 file['phases'] += [dict(name='longer', seconds=seconds - 60)] * (seconds > 60)
 json.dump(file, open(home + '/w.json', 'w'))
-print(f'{a.rate}/s for {seconds} s, {free():.0f} GB free, flags [{a.flags}]')
+print(f'{a.rate}/s for {seconds} s, {free():.0f} GB free, loops {a.loops or None}, flags [{a.flags}]')
+# A local cluster derives its nodes' loops from the cores that its starter sees.
+cores = f'-XX:ActiveProcessorCount={3 * (4 + (3 * a.loops + 1) // 2)}' if a.loops else ''
 began = time.time()
 load = subprocess.Popen([a.tree + '/bin/streamlift', 'workload', 'run', home + '/w.json', '--nodes', '3', '--dir', home, '--report', home + '/r.json'],
-                        env={**os.environ, 'STREAMLIFT_SERVER_JAVA_OPTS': f'{a.flags} -Xlog:gc:file={home}/gc-%p.log:tm'},
+                        env={**os.environ, 'STREAMLIFT_JAVA_OPTS': cores, 'STREAMLIFT_SERVER_JAVA_OPTS': f'{a.flags} -Xlog:gc:file={home}/gc-%p.log:tm'},
                         stdout=open(home + '/out', 'w'), stderr=subprocess.STDOUT, start_new_session=True)
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -109,6 +111,7 @@ def show(report):
                 'demotions', 'pieces_shed', 'pieces_from_history', 'journal_segment_waits', 'journal_flushes', 'ids_loaded', 'ids_loaded_early', 'loop_turns')),
                   *(f'{key} {new[key] / 3e6:.0f}M' for key in ('cached_bytes', 'id_bytes', 'core_memory_bytes')),
                   'runs', new['store_state_runs'] // 3, new['store_history_runs'] // 3)
+    print('loops', sum(key.startswith('thread shard') for key in at(30)) // 3)
     first = int(report['phases']['peak']['start'])
     timeline = report['recording']['timeline'][first:first + seconds]
     print('p99 by second', *(percentile(each['appends'], 0.99) for each in timeline))
