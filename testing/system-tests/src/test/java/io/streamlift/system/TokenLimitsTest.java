@@ -108,10 +108,16 @@ class TokenLimitsTest {
             long stored = results.stream()
                     .filter(AppendResult.Appended.class::isInstance)
                     .count();
-            assertThat(stored).isBetween(25L, (long) (20 * (1 + secondsSince(beganNanos))) + 1);
-            assertThat(results).hasOnlyElementsOfTypes(AppendResult.Appended.class, AppendResult.Refused.class);
+            // An append that was admitted may still wait for the disk at its deadline. One that was refused must say so.
+            long admitted = results.stream()
+                    .filter(result -> !(result instanceof AppendResult.Refused))
+                    .count();
+            assertThat(stored).isGreaterThanOrEqualTo(25);
+            assertThat(admitted).isLessThanOrEqualTo((long) (20 * (1 + secondsSince(beganNanos))) + 1);
             assertThat(results.toString()).contains("over its limit of 20 requests a second");
-            assertThat(cluster.blocking.read("native", 0, 1_000)).hasSize((int) stored + 1);
+            assertThat(cluster.blocking.append("native", events(1, 1)))
+                    .as("the end, after all that was not refused and nothing else")
+                    .isEqualTo(new AppendResult.Appended(admitted + 1, admitted + 2));
         }
     }
 
