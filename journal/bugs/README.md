@@ -168,6 +168,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Old copies that were vouched for overwrote a newer member that had been out of reach](vouched-copies-overwrite-a-running-member.md)
 - [A slow flush could hide that the registry was old](slow-flush-hides-an-old-registry.md)
 - [The registry stopped with two of three members up](registry-stops-with-two-of-three-up.md)
+- [One lost answer could keep a new registry leader from ever serving](lost-answer-stops-the-registry.md)
 - [A floor that was left behind proved an old copy of a registry member](stale-floor-proves-an-old-copy.md)
 - [Streams that served were counted as waiting](serving-stream-counted-as-waiting.md)
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)

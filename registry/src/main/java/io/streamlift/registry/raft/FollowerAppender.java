@@ -118,6 +118,9 @@ final class FollowerAppender extends LogAppenderBase {
         if (!sameHistory) {
             requireSameHistory();
         }
+        if (aligned && batch == null && awaitsLostAnswer()) {
+            getFollower().setNextIndex(getFollower().getNextIndex() - 1);
+        }
         long next = getFollower().getNextIndex();
         TermIndex previous = getPrevious(next);
         // A blank member takes this one's state. Its own replay of another release's log might end in another.
@@ -129,6 +132,18 @@ final class FollowerAppender extends LogAppenderBase {
         } else if (heartbeat == null && isHeartbeatDue()) {
             heartbeat = send(previous, List.of());
         }
+    }
+
+    /**
+     * Whether the follower has the whole log, but its answer for the last entry never came. That entry must then be sent again, since the
+     * answer to a heartbeat does not say what is on disk. No later entry need come: a new leader writes none until its first is
+     * committed (journal/bugs/lost-answer-stops-the-registry.md).
+     */
+    private boolean awaitsLostAnswer() {
+        long last = getFollower().getNextIndex() - 1;
+        return last == getRaftLog().getNextIndex() - 1
+                && getFollower().getMatchIndex() < last
+                && getRaftLog().getLastCommittedIndex() < last;
     }
 
     /**

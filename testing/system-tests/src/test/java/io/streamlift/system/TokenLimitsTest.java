@@ -108,7 +108,8 @@ class TokenLimitsTest {
             long stored = results.stream()
                     .filter(AppendResult.Appended.class::isInstance)
                     .count();
-            // An append that was admitted may still wait for the disk at its deadline. One that was refused must say so.
+            // An append that was admitted may still wait for the disk at its deadline. One that was refused must say
+            // so.
             long admitted = results.stream()
                     .filter(result -> !(result instanceof AppendResult.Refused))
                     .count();
