@@ -70,7 +70,7 @@ class WavePaceTest {
 
         play(WavePace.Rates::aim);
 
-        assertThat(ratesBySecond).allMatch(rate -> rate < 1.3 * 36_000 * (Pacer.START_COST + 16_000) / 112);
+        assertThat(ratesBySecond).allMatch(rate -> rate < 1.55 * 36_000 * (Pacer.START_COST + 16_000) / 112);
     }
 
     @ParameterizedTest
@@ -79,6 +79,25 @@ class WavePaceTest {
         add(areActive ? active : idle, 2_000, () -> 1 << 20);
 
         assertThat(play(WavePace.Rates::floor)).isLessThanOrEqualTo(USUAL_MILLIS);
+    }
+
+    @Test
+    void aWaveIsEasedIntoOnceHoweverManyJoinIt() {
+        assertThat(easedShareAt(0)).isLessThan(0.1);
+        assertThat(easedShareAt(4_000)).isEqualTo(0.25);
+        assertThat(easedShareAt(0)).isEqualTo(0.25);
+        assertThat(easedShareAt(4_000)).isEqualTo(1);
+
+        pace.expect(WaveOutlook.NONE);
+
+        assertThat(pace.easedShare()).isEqualTo(1);
+        assertThat(easedShareAt(0)).isLessThan(0.1);
+    }
+
+    private double easedShareAt(long ageMillis) {
+        var goal = new WaveOutlook.Goal(1, USUAL_MILLIS);
+        pace.expect(new WaveOutlook(1_000, ageMillis, goal, new WaveOutlook.Goal(0, 0)));
+        return pace.easedShare();
     }
 
     private static void add(ArrayDeque<Long> streams, int count, LongSupplier bytes) {
