@@ -54,7 +54,7 @@ async def backups_in_a_bucket(o):
     c, folder = o.c, f"{o.c.dir}/seaweed-{next(o.load.numbers)}"
     async with seaweed(o, folder) as server:
         options, saved = access(folder, "secret"), f"s3://{BUCKET}/storm"
-        for place, keys, cause in ((saved, access(folder, "wrong"), "key"), ("s3://absent/storm", options, "absent")):
+        for place, keys, cause in ((saved, access(folder, "wrong"), "secret key"), ("s3://absent/storm", options, "no bucket")):
             code, lines = await c.command("backup", "create", place, *keys, "--prefix", "del/")
             o.finding(PROMISE, code == 1 and cause in str(lines), f"a backup with a wrong key or bucket exited with {code}: {lines}")
         pausing = ensure_future(keep_pausing(server, o.load.random))
