@@ -156,6 +156,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Rehearsing the full-size run](rehearsal.md)
 - [Full size, to the end](full-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [A wave on 1,000 nodes](a-thousand-nodes.md)
 
 ## Past runs
 
