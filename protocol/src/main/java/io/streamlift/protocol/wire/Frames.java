@@ -14,6 +14,9 @@ import java.util.zip.CRC32C;
 public final class Frames {
     public static final int HEADER_BYTES = 8;
 
+    /** The letters "HTTP", with which a web server's answer begins. */
+    private static final int HTTP_ANSWER = 0x48545450;
+
     private Frames() {}
 
     /** Leaves room for a header, and returns the offset to give to {@link #end} after writing the payload. */
@@ -45,6 +48,10 @@ public final class Frames {
 
     /** Returns a header's first four bytes if they are a length of at most {@code maxBytes}. */
     public static int checkLength(int length, int maxBytes) {
+        if (length == HTTP_ANSWER) {
+            throw new MalformedException(
+                    "that port speaks HTTP; name the node's --listen port, which is usually the one before it");
+        }
         if (length < 0 || length > maxBytes) {
             throw new MalformedException(
                     "a frame of " + Integer.toUnsignedString(length) + " bytes; the limit is " + maxBytes);

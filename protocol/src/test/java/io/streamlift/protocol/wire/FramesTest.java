@@ -57,6 +57,14 @@ class FramesTest {
     }
 
     @Test
+    void anAnswerFromTheHttpPortIsNamed() {
+        int length = ByteBuffer.wrap("HTTP/1.1 400".getBytes(StandardCharsets.US_ASCII))
+                .getInt();
+
+        assertThatThrownBy(() -> Frames.checkLength(length, 1024)).hasMessageContaining("that port speaks HTTP");
+    }
+
+    @Test
     void aGreetingIsAcceptedOnlyByTheNodeItMeans() {
         UUID ours = new UUID(1, 1);
 

@@ -307,7 +307,7 @@ public final class RegistryLink implements AutoCloseable {
                             ? "found no registry leader at " + String.join(", ", members.addresses())
                                     + "; if its members have all moved, restart the node with their addresses in --registry."
                                     + " If they wait for one that is gone, see `streamlift cluster vouch --help`."
-                                    + " If all have lost their disks, see `streamlift registry rebuild --help`"
+                                    + " If all have lost their disks, start them with --create, and see `streamlift registry rebuild --help`"
                             : "the registry did not answer in time");
         }
         members.watch();
