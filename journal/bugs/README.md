@@ -517,3 +517,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A slow leader that no member relieved](slow-leader-that-nobody-relieves.md)
 - [Sending the view to 5,000 nodes kept them down](views-for-5000-nodes.md)
 - [Moves that could not advance filled a node's places](stuck-moves-fill-their-places.md)
+- [Two nodes stayed apart on a sound network](link-that-never-opened.md)

@@ -50,6 +50,11 @@ record LoopHost(
     }
 
     @Override
+    public void redial(int peer) {
+        peers.redial(peer);
+    }
+
+    @Override
     public long backlogBytes(int peer) {
         return peers.backlogBytes(peer);
     }

@@ -33,6 +33,9 @@ public interface Host extends Executor {
     /** Bytes given to {@link #send} for that peer that have not left this machine. */
     long backlogBytes(int peer);
 
+    /** Breaks the connection that {@link #send} uses for that peer, so that the next frame opens another. */
+    void redial(int peer);
+
     /**
      * As {@link #send}, for a frame of about that size, on a second connection whose bytes no loop handles. Its frames keep their order,
      * but not with those of the first. Nobody is told when it breaks.

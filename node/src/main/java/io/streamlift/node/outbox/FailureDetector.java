@@ -28,6 +28,12 @@ final class FailureDetector {
     /** A link that passes only small packets is of no use, so a ping is large this often, and a peer comes back only by a large one. */
     private static final long PADDED_PING_MILLIS = 900;
 
+    /**
+     * A connection that is open but no longer read would otherwise keep its peer down for many minutes, since pings take that long to
+     * fill its buffers. See journal/bugs/link-that-never-opened.md.
+     */
+    private static final long REDIAL_MILLIS = 10_000;
+
     /** A pong that is older was held up by a pause or a cut, and says nothing of the next. */
     private static final long LONGEST_ROUND_TRIP_MILLIS = 1_000;
 
@@ -183,6 +189,10 @@ final class FailureDetector {
         }
         if (owedMillis(peer) >= DOWN_AFTER_MILLIS) {
             lose(peer);
+        }
+        if (peer.down && table.awakeMillis - Math.max(peer.changedAt, peer.redialledAt) >= REDIAL_MILLIS) {
+            peer.redialledAt = table.awakeMillis;
+            outbox.redial(peer.id);
         }
         if (table.awakeMillis - peer.pingedAt >= PING_MILLIS || hasFallenQuiet(peer)) {
             peer.pingedAt = table.awakeMillis;

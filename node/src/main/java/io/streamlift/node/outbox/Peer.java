@@ -43,6 +43,7 @@ final class Peer implements PacketLossDetector.Link {
 
     long pingedAt = -FailureDetector.PING_MILLIS;
     long paddedAt;
+    long redialledAt;
     long doubtedAt;
     long unansweredSince = -1;
     long echoedMillis = Long.MIN_VALUE;

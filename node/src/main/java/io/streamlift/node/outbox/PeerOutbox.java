@@ -125,6 +125,13 @@ final class PeerOutbox {
         return host.historyBacklogBytes(peer) > CONGESTED_BYTES;
     }
 
+    /** Leaves a link alone that is still sending, or a large frame might never cross a narrow one. TCP gives up on one that is stuck. */
+    void redial(int peer) {
+        if (host.backlogBytes(peer) == 0) {
+            host.redial(peer);
+        }
+    }
+
     boolean isCongested(int peer) {
         return host.backlogBytes(peer) > CONGESTED_BYTES;
     }

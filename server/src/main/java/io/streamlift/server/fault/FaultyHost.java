@@ -70,6 +70,11 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
     }
 
     @Override
+    public void redial(int peer) {
+        host.redial(peer);
+    }
+
+    @Override
     public long backlogBytes(int peer) {
         return host.backlogBytes(peer);
     }

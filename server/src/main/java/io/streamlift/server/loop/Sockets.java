@@ -34,8 +34,12 @@ public final class Sockets {
         return EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
 
-    /** Makes a link to a peer close, instead of hanging, when what it sends is not taken. */
+    /** Makes a link to a peer close, instead of hanging, when what it sends is not taken. Only on the channel's loop. */
     public static void failWhenStuck(Channel channel) {
+        // A TLS greeting to a process that is dying closes the channel at once, and Netty then refuses options.
+        if (!channel.isOpen()) {
+            return;
+        }
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (EPOLL) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MILLIS);

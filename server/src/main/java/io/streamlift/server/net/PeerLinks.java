@@ -62,6 +62,14 @@ public final class PeerLinks {
         link.send(peer.address(), frame);
     }
 
+    /** Breaks the link, and with it any socket that it has borrowed. */
+    public void redial(int peer) {
+        PeerLink link = links.get(peer);
+        if (link != null) {
+            link.reset();
+        }
+    }
+
     public long backlogBytes(int peer) {
         PeerLink link = links.get(peer);
         return link == null ? 0 : link.backlogBytes();

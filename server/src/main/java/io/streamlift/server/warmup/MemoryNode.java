@@ -137,6 +137,9 @@ final class MemoryNode implements Host, Node.Listener {
     }
 
     @Override
+    public void redial(int peer) {}
+
+    @Override
     public long backlogBytes(int peer) {
         return 0;
     }

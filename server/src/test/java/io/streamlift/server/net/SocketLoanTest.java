@@ -108,6 +108,24 @@ class SocketLoanTest {
     }
 
     @Test
+    void redialingFreesALenderThatWaitsForAMark() throws Exception {
+        exchangeUntilShared();
+        lender.proxy.isStalled = true;
+        exchange(400);
+
+        borrower.loop.execute(() -> borrower.links.redial(lender.id));
+        while (borrower.breaks.get() == 0) {
+            Thread.sleep(5);
+        }
+        lender.proxy.isStalled = false;
+
+        exchangeUntilShared();
+        awaitArrival(borrower, lender);
+        awaitArrival(lender, borrower);
+        assertThat(lender.breaks).hasPositiveValue();
+    }
+
+    @Test
     void aSecondProcessWithTheLendersIdIsNotGivenTheFrames() throws Exception {
         Side original = new Side(1);
         for (int round = 0; round < 1_000; round++) {

@@ -34,6 +34,9 @@ final class Life implements Node.Listener {
 
     final RegistryPath registryPath;
 
+    /** The peers whose ends of its connections stay open, but are no longer read. */
+    final Set<Integer> unreadLinks = new LinkedHashSet<>();
+
     private final World world;
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final Set<SimNode> callers = new LinkedHashSet<>();

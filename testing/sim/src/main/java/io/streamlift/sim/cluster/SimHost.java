@@ -65,6 +65,9 @@ final class SimHost implements Host {
     public void send(NodeInfo peer, ByteView lent) {
         byte[] frame = lent.copy();
         check(frame.length <= Limits.MAX_FRAME_BYTES, "a frame must fit the limit", frame.length, peer);
+        if (life.unreadLinks.contains(peer.id())) {
+            return;
+        }
         SimNode target = cluster.node(peer.address());
         world.mix(Arrays.hashCode(frame));
         cluster.sentTo(target, frame);
@@ -92,6 +95,13 @@ final class SimHost implements Host {
     @Override
     public long historyBacklogBytes(int peer) {
         return backlogBytes(peer);
+    }
+
+    @Override
+    public void redial(int peer) {
+        if (life.unreadLinks.remove(peer)) {
+            life.linkBroke(peer);
+        }
     }
 
     @Override

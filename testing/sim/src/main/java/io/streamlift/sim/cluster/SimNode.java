@@ -210,6 +210,13 @@ public final class SimNode implements CopyHolder {
         }
     }
 
+    /** The peer stops reading this node's present connections, and neither is told. New ones work. */
+    public void wedgeLinkTo(SimNode peer) {
+        if (life != null && !equals(peer)) {
+            life.unreadLinks.add(peer.id);
+        }
+    }
+
     public void skewClock(Duration skew) {
         long stepMillis = skew.toMillis() - clock.skewMillis();
         if (stepMillis != 0) {
