@@ -19,9 +19,8 @@ class FrameWriterTest {
         Loop loop = new Loop("loop");
         try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             String address = "127.0.0.1:" + peer.getLocalPort();
-            CompletableFuture<Channel> written = CompletableFuture.supplyAsync(
-                            () -> Channels.dial(loop.eventLoop(), Sockets.connection(), address), loop)
-                    .thenCompose(dialling -> dialling)
+            CompletableFuture<Channel> written = CompletableFuture.completedFuture(address)
+                    .thenComposeAsync(to -> Channels.dial(loop.eventLoop(), Sockets.connection(), to), loop)
                     .thenApplyAsync(
                             channel -> {
                                 var _ = channel.close();
