@@ -11,6 +11,9 @@ final class WavePace {
     /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
     private static final double MOST_CATCH_UP = 1.5;
 
+    /** Nor does it sprint to make up a moment at the end. */
+    private static final long LEAST_CATCH_UP_MILLIS = 6_000;
+
     /** Busy giants have this long. The shard's other work waits for them, so it seldom needs much more than its even pace. */
     private static final long BUSY_MILLIS = 15_000;
 
@@ -83,7 +86,9 @@ final class WavePace {
         double longWork = copies.bytes() - copies.busyBytes();
         double left = Math.max(1, shortWork + copies.bytes());
         double inTime = perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis()));
-        double even = Math.min(inTime, MOST_CATCH_UP * perSecond(done + left, AIM_MILLIS));
+        double mean = perSecond(done + left, AIM_MILLIS);
+        double catchUp = Math.clamp(perSecond(left, LEAST_CATCH_UP_MILLIS), mean, MOST_CATCH_UP * mean);
+        double even = Math.min(inTime, catchUp);
         double busy = Math.min(
                 MOST_BUSY_RATE,
                 perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
