@@ -73,6 +73,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Why a node wrote fifteen bytes for each of its own](bytes-of-a-flush.md)
 - [Long copies go one after another](long-copies.md)
 - [Writing less during a peak](writing-less.md)
+- [Half a million appends a second](half-a-million.md)
 - [The sealed store](sealed-store.md)
 - [A store that holds a year of history](compressed-blocks.md)
 - [Loading a cold replica](cold-loads.md), and [the journal at saturation](journal-at-saturation.md)

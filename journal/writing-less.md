@@ -68,7 +68,7 @@ With such lags no run shows a target met, and the disk was not the same in any t
 - **The refusals of the third run** came while its flushes had a p99 of 13 ms and its loops ran up to 58 ms late, so they were for want of processor.
 - **An append cost the three nodes 24 µs** in the third run, and about 23 in the second while that kept up. What merges no longer take was not seen in the total. Spills and the collector each took a little more.
 
-**The roofline.** 500,000 appends a second now need 0.9 GB/s of a disk that three nodes share, and 1.25 once history has 100 runs. They needed 1.5, and such a disk has 1.2 to 2.0. Two writes of each event alone are 0.7. They also need 12 cores for the nodes, of which storage takes 2, and about 4 for the load. Ten minutes leave 220 GB on that disk, which had 78 free.
+**The roofline.** 500,000 appends a second now need 0.9 GB/s of a disk that three nodes share, and 1.25 once history has 100 runs. They needed 1.5, and such a disk has 1.2 to 2.0, though [only in bursts](half-a-million.md). Two writes of each event alone are 0.7. They also need 12 cores for the nodes, of which storage takes 2, and about 4 for the load. Ten minutes leave 220 GB on that disk, which had 78 free.
 
 ## What a restart pays
 
