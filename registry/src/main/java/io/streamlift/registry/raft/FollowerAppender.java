@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
     private static final long REST_MILLIS = 50;
+    private static final long TAKING_OFFICE_SECONDS = 20;
 
     /** {@code previous} is the index that the message continues from; {@code round} the latest begun before it left. */
     private record Sent(long previous, int entries, long round, CompletableFuture<byte[]> reply) {}
@@ -63,6 +64,9 @@ final class FollowerAppender extends LogAppenderBase {
     private boolean sameHistory;
 
     private boolean warned;
+    private final long begunNanos = System.nanoTime();
+    private boolean warnedOfDelay;
+    private String lastFailure = "none";
 
     FollowerAppender(
             RaftServer.Division division,
@@ -88,6 +92,7 @@ final class FollowerAppender extends LogAppenderBase {
         try {
             while (isRunning()) {
                 try {
+                    warnIfNotInOffice();
                     step();
                     var _ = wakeUps.tryAcquire(beatNanos() / 2, TimeUnit.NANOSECONDS);
                     wakeUps.drainPermits();
@@ -97,6 +102,27 @@ final class FollowerAppender extends LogAppenderBase {
             }
         } finally {
             rounds.unwatch(getFollowerId(), wakeUps);
+        }
+    }
+
+    /** Its followers go on hearing such a leader, so no other member has anything to say about the outage. */
+    private void warnIfNotInOffice() {
+        if (!warnedOfDelay
+                && System.nanoTime() - begunNanos > TimeUnit.SECONDS.toNanos(TAKING_OFFICE_SECONDS)
+                && !getServer().getInfo().isLeaderReady()) {
+            warnedOfDelay = true;
+            LOG.warn(
+                    "this member was elected {} s ago and does not serve yet; if that lasts, check the members' disks, or restart it."
+                            + " Its log ends at {}, is flushed to {}, committed to {} and applied to {}. {} has stored up to {},"
+                            + " and the last failure in sending to it was: {}",
+                    TAKING_OFFICE_SECONDS,
+                    getRaftLog().getNextIndex() - 1,
+                    getRaftLog().getFlushIndex(),
+                    getRaftLog().getLastCommittedIndex(),
+                    getServer().getInfo().getLastAppliedIndex(),
+                    getFollowerId(),
+                    getFollower().getMatchIndex(),
+                    lastFailure);
         }
     }
 
@@ -293,6 +319,7 @@ final class FollowerAppender extends LogAppenderBase {
         if (cause instanceof RuntimeException && isRunning()) {
             LOG.warn("could not send to {}, and will try again", getFollowerId(), cause);
         }
+        lastFailure = String.valueOf(cause.getMessage());
         sameHistory = false;
         restartFrom(getRaftLog().getNextIndex());
         if (getLeaderState().isFollowerBootstrapping(getFollower())) {
