@@ -57,6 +57,14 @@ class DeliveryQueueTest {
     }
 
     @Test
+    void aLoopThatIsShortOfTimeLeavesLongerGaps() {
+        loop.setShortOfTime(true);
+
+        assertGapAfterRoundOf(2, DeliveryQueue.SHORT_OF_TIME_MULTIPLE * DeliveryQueue.GAP_NANOS_PER_CONNECTION);
+        assertGapAfterRoundOf(100, DeliveryQueue.SHORT_OF_TIME_MULTIPLE * DeliveryQueue.LONGEST_OWN_GAP_NANOS);
+    }
+
+    @Test
     void whatWaitsForAGapIsWrittenThoughNothingFollows() throws InterruptedException {
         DeliveryQueue real = new DeliveryQueue(loop, System::nanoTime);
         loop.doInSpareTime(real);
