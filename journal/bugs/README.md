@@ -169,6 +169,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A slow flush could hide that the registry was old](slow-flush-hides-an-old-registry.md)
 - [The registry stopped with two of three members up](registry-stops-with-two-of-three-up.md)
 - [One lost answer could keep a new registry leader from ever serving](lost-answer-stops-the-registry.md)
+- [A registry leader could halt as it was deposed](deposed-registry-leader-halts.md)
 - [A floor that was left behind proved an old copy of a registry member](stale-floor-proves-an-old-copy.md)
 - [Streams that served were counted as waiting](serving-stream-counted-as-waiting.md)
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)

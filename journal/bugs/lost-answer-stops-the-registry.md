@@ -11,8 +11,10 @@ The heartbeats keep both from a new election. Release 0.3.0 has the same code.
 
 **Fix.** A leader sends its last entry again while that is uncommitted and a follower that has it has not answered for it.
 
+A leader that does not serve 20 s after its election now also logs how far its log and each follower have come.
+
 **Test.** `LostAnswersTest` loses the first answer for every entry. It hangs without the fix.
 
-**Not proven.** The logs of the failed run do not show that an answer was lost. A member whose log writer had stopped would have looked the same. In one process, 75 stops of the leader lost no answer and did not hang.
+**Not proven.** The logs of the failed run do not show that an answer was lost. A member whose log writer had stopped would have looked the same. No answer was lost in 75 stops of the leader in one process, nor in 152 pauses of a real one whose followers were paused at random too.
 
 **Lesson.** Traffic hides a missing retry. Look at the moments in which the protocol itself allows none.

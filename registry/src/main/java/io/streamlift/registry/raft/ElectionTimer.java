@@ -71,8 +71,7 @@ final class ElectionTimer {
 
     /** The survivors take turns, so that they do not split the vote. */
     private boolean isOverdue(int place) {
-        long silentMillis = division.getInfo()
-                .getRoleInfoProto()
+        long silentMillis = Roles.of(division.getInfo())
                 .getFollowerInfo()
                 .getLeaderInfo()
                 .getLastRpcElapsedTimeMs();

@@ -293,7 +293,7 @@ public final class RaftDivision implements AutoCloseable {
         if (id.equals(server.getId())) {
             return 0;
         }
-        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        return Roles.of(division.getInfo()).getLeaderInfo().getFollowerInfoList().stream()
                 .filter(follower -> follower.getId().getId().equals(id.toByteString()))
                 .mapToLong(ServerRpcProto::getLastRpcElapsedTimeMs)
                 .findAny()
