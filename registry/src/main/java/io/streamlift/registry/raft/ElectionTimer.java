@@ -71,10 +71,8 @@ final class ElectionTimer {
 
     /** The survivors take turns, so that they do not split the vote. */
     private boolean isOverdue(int place) {
-        long silentMillis = Roles.of(division.getInfo())
-                .getFollowerInfo()
-                .getLeaderInfo()
-                .getLastRpcElapsedTimeMs();
+        long silentMillis =
+                Roles.of(division.getInfo()).getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
         return silentMillis > timeoutMillis() + place * timeoutMillis() / 2;
     }
 

@@ -28,7 +28,9 @@ class RolesTest {
                     if (read.getAndIncrement() < readings) {
                         throw new IllegalStateException("currentTerm: expected == 5 but computed == 6");
                     }
-                    return RoleInfoProto.newBuilder().setRole(RaftPeerRole.FOLLOWER).build();
+                    return RoleInfoProto.newBuilder()
+                            .setRole(RaftPeerRole.FOLLOWER)
+                            .build();
                 });
     }
 }
