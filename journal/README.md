@@ -36,6 +36,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Taking old releases out of the live code](old-releases.md)
 - [Backup and restore](backup.md)
 - [Backups in a bucket](backups-in-buckets.md)
+- [A mirror to a standby cluster](mirror.md)
 
 ## Speed
 

@@ -19,6 +19,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -110,7 +111,9 @@ public final class Restore {
             generation.forEachSegment(
                     progress::failed,
                     segment -> segment.stream()
-                            .filter(saved -> saved.name().toString().startsWith(options.prefix))
+                            .filter(saved ->
+                                    saved.name().toString().startsWith(options.prefix) && !Standby.owns(saved.name()))
+                            .map(SavedStream::asIfPromoted)
                             .gather(Gatherers.mapConcurrent(
                                     STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, isFinal))))
                             .flatMap(Optional::stream)
@@ -224,10 +227,6 @@ public final class Restore {
         }
         GoneIds gone = events.goneIds(saved, System.currentTimeMillis());
         ForcedRecovery last = isRenaming() ? ForcedRecovery.NONE : saved.recovery();
-        if (last.isStandby()) {
-            // What is restored from a standby is no standby.
-            last = last.givenUpAt(saved.nextPosition());
-        }
         ForcedRecovery uncut = gone.isEmpty() ? last : last.thenRestored(last.epoch() + 1, ForcedRecovery.NO_CUT, gone);
         if (isRenaming()) {
             return uncut;

@@ -99,6 +99,13 @@ public record SavedStream(
                 name, factor, retention, deletedBelow, recovery, extents, births, metadata, problem, ids);
     }
 
+    /** What is restored from a backup of a standby is no standby. */
+    public SavedStream asIfPromoted() {
+        ForcedRecovery opened = recovery.isStandby() ? recovery.givenUpAt(nextPosition()) : recovery;
+        return new SavedStream(
+                name, factor, retention, deletedBelow, opened, extents, births, metadata, problem, goneIds);
+    }
+
     public long firstPosition() {
         return retention.firstPosition();
     }

@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
@@ -40,24 +41,24 @@ final class Cluster {
 
     private final String name;
     private final Link link;
-    private final boolean paced;
+    private final Pace pace;
 
-    private Cluster(String name, Link link, boolean paced) {
+    private Cluster(String name, Link link, Pace pace) {
         this.name = name;
         this.link = link;
-        this.paced = paced;
+        this.pace = pace;
     }
 
     static Cluster source(Link link) {
-        return new Cluster("the source", link, false);
+        return new Cluster("the source", link, Pace.NONE);
     }
 
     static Cluster standby(Link link) {
-        return new Cluster("the standby", link, false);
+        return new Cluster("the standby", link, Pace.NONE);
     }
 
-    Cluster pacedIf(boolean wanted) {
-        return wanted == paced ? this : new Cluster(name, link, wanted);
+    Cluster at(Pace wanted) {
+        return wanted == pace ? this : new Cluster(name, link, wanted);
     }
 
     CompletableFuture<ClusterView> view() {
@@ -103,7 +104,7 @@ final class Cluster {
 
     /** One page. It is empty too if the stream does not exist, or is deleted for good. */
     CompletableFuture<Response.Page> read(StreamName stream, long from, int limit, int estimatedBytes) {
-        long millis = paced ? CHANGE_MILLIS : QUESTION_MILLIS;
+        long millis = pace == Pace.NONE ? QUESTION_MILLIS : CHANGE_MILLIS;
         return page(estimatedBytes, (core, to) -> core.read(stream, from, limit, false, 1, millis, to));
     }
 
@@ -160,7 +161,7 @@ final class Cluster {
             call.start(core, to);
             core.setPatient(false);
         };
-        return paced ? link.sendPaced(estimatedBytes, patient) : link.send(patient);
+        return link.send(pace, estimatedBytes, patient);
     }
 
     private static boolean isOvertaken(Response answer) {

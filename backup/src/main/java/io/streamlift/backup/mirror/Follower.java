@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.backup.mirror.StreamMirror.Goal;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeHandler;
@@ -89,6 +90,7 @@ final class Follower implements NoticeHandler {
                 owesCopy ? Phase.COPYING : Phase.FOLLOWING,
                 groupExists ? context.feed().id() : first.feed(),
                 !owesCopy ? null : pass == null ? copiedThrough : pass.doneThrough(),
+                context.wallMillis(),
                 nowMillis - caughtUpMillis,
                 nowMillis - sweptMillis,
                 streams.problems());
@@ -115,7 +117,7 @@ final class Follower implements NoticeHandler {
             outcome.report(true, 0);
             return;
         }
-        Goal goal = new Goal(rest.toExclusive(), rest.firstKept(), false, hasFailedBefore);
+        Goal goal = new Goal(rest.toExclusive(), rest.firstKept(), false, hasFailedBefore ? Pace.NETWORK : Pace.NONE);
         var _ = streams.follow(rest.stream(), goal)
                 .thenAccept(result -> outcome.report(result.isSettled(), result.pageBytes()))
                 .exceptionally(this::fail);

@@ -46,7 +46,7 @@ public final class Mirror {
     private Mirror(MirrorContext context, Consumer<MirrorReport> reported) {
         this.context = context;
         this.reported = reported;
-        reports = new Reports(context.standby(), context.driver().random());
+        reports = new Reports(context.standby(), context.driver().random(), context.timeOfDay());
         self = context.driver().random().nextLong(1, Long.MAX_VALUE);
     }
 
@@ -87,6 +87,15 @@ public final class Mirror {
             return;
         }
         context.driver().timer().after(Driver.TICK_MILLIS, this::tick);
+        try {
+            work();
+        } catch (RuntimeException bug) {
+            // It would otherwise end only the client's thread, and the process would stay.
+            fail(bug);
+        }
+    }
+
+    private void work() {
         long nowMillis = context.nowMillis();
         if (follower != null && nowMillis - changedMillis > GIVE_UP_MILLIS) {
             stepDown(() -> {});
@@ -123,8 +132,8 @@ public final class Mirror {
             }
             long nowMillis = context.nowMillis();
             if (stored.end() != end) {
-                // With a wrong clock it takes over too early or too late, which is as safe.
-                changedMillis = nowMillis - Math.max(0, context.wallMillis() - stored.timeMillis());
+                // The time of day counts only at a start, or a process with a fast clock would keep taking over.
+                changedMillis = end < 0 ? nowMillis - stored.ageMillis() : nowMillis;
                 end = stored.end();
             }
             mustRead = false;
@@ -133,9 +142,7 @@ public final class Mirror {
             }
             boolean isFree =
                     last.process() == 0 || last.process() == self || nowMillis - changedMillis >= TAKEOVER_MILLIS;
-            return follower == null && isFree
-                    ? takeOver(last.after(nowMillis - changedMillis), nowMillis)
-                    : CompletableFuture.completedFuture(false);
+            return follower == null && isFree ? takeOver(last, nowMillis) : CompletableFuture.completedFuture(false);
         });
     }
 
@@ -150,6 +157,7 @@ public final class Mirror {
                 isSameFeed ? last.phase() : Phase.COPYING,
                 isSameFeed ? last.feed() : 0,
                 isSameFeed ? last.copiedThrough() : null,
+                last.asOfMillis(),
                 last.lagMillis(),
                 last.sweptMillis(),
                 last.problems());

@@ -8,6 +8,8 @@ import io.streamlift.backup.format.SavedSettings;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -15,6 +17,7 @@ import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /**
  * Keeps the source's tokens, settings and defaults in a stream of the standby. They come into force only with the promotion, so until then
@@ -46,10 +49,26 @@ final class MirroredSettings {
         new SettingsRestore(standby, progress).run(settingsIn(lastIn(standby)));
     }
 
+    /** That shuts out a mirror's late write, and leaves no hash of a token in a stream. */
+    static void delete(StreamliftClient standby) {
+        var _ = unlessDeleted(() -> List.of(await(standby.retention(STREAM).deleteForGood())));
+    }
+
     private static List<StoredEvent> lastIn(StreamliftClient standby) {
-        return await(standby.retention(STREAM).get()).nextPosition() == 0
+        return unlessDeleted(() -> await(standby.retention(STREAM).get()).nextPosition() == 0
                 ? List.of()
-                : await(standby.readBackward(STREAM, StreamliftClient.END, 1));
+                : await(standby.readBackward(STREAM, StreamliftClient.END, 1)));
+    }
+
+    private static <T> List<T> unlessDeleted(Supplier<List<T>> call) {
+        try {
+            return call.get();
+        } catch (StreamliftException e) {
+            if (e.code() != ErrorCode.DELETED) {
+                throw e;
+            }
+            return List.of();
+        }
     }
 
     private static SavedSettings settingsIn(List<StoredEvent> last) {

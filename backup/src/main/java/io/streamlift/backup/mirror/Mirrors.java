@@ -43,12 +43,13 @@ public final class Mirrors {
         Ticker ticker = new Ticker(source);
         ScheduledExecutorService settings = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().factory());
-        try (Pacer window = Pacer.fixed(0)) {
+        try (Pacer fromSource = Pacer.fixed(0);
+                Pacer toStandby = Pacer.fixed(0)) {
             Mirror mirror = await(
                     source,
                     core -> Mirror.start(
-                            new SocketLink(source, source, pacer),
-                            new SocketLink(standby, source, window),
+                            new SocketLink(source, source, fromSource, pacer),
+                            new SocketLink(standby, source, toStandby, toStandby),
                             ticker.driverOf(core),
                             System::currentTimeMillis,
                             options,
@@ -70,19 +71,19 @@ public final class Mirrors {
     public record Status(MirrorReport report, long ageMillis) {}
 
     public static Status status(StreamliftClient standby) {
-        try (Pacer unused = Pacer.fixed(0)) {
-            var reports = new Reports(Cluster.standby(new SocketLink(standby, standby, unused)), new SecureRandom());
+        try (Pacer network = Pacer.fixed(0)) {
+            var reports = new Reports(
+                    Cluster.standby(new SocketLink(standby, network)), new SecureRandom(), System::currentTimeMillis);
             Reports.Stored stored = await(standby, _ -> reports.last());
-            long ageMillis = Math.max(0, System.currentTimeMillis() - stored.timeMillis());
-            return new Status(stored.report().after(ageMillis), ageMillis);
+            return new Status(stored.report(), stored.ageMillis());
         }
     }
 
     /** Gives the mirror's last report, which is one of a promotion if this is a repeat. It has ended unless the progress counts a failure. */
     public static MirrorReport promote(StreamliftClient standby, boolean acceptsIncomplete, Progress progress) {
-        try (Pacer unused = Pacer.fixed(0)) {
-            var promotion = new Promotion(
-                    new SocketLink(standby, standby, unused), new SecureRandom(), System::currentTimeMillis);
+        try (Pacer network = Pacer.fixed(0)) {
+            var promotion =
+                    new Promotion(new SocketLink(standby, network), new SecureRandom(), System::currentTimeMillis);
             MirrorReport last = await(standby, _ -> promotion.begin(acceptsIncomplete));
             if (last.phase() == MirrorReport.Phase.PROMOTED) {
                 return last;
@@ -103,6 +104,7 @@ public final class Mirrors {
                         }
                     }));
             if (progress.counts().failed() == 0) {
+                MirroredSettings.delete(standby);
                 await(standby, _ -> promotion.finish());
             }
             return last;

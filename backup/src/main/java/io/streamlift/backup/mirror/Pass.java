@@ -3,6 +3,7 @@ package io.streamlift.backup.mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.mirror.Standby;
@@ -109,7 +110,9 @@ final class Pass {
             for (StreamEntry each : listed) {
                 boolean hasMetadata = described.contains(each.stream());
                 StreamRecord copy = held.get(each.stream());
-                if (copy == null || hasMetadata || !StandbyRecords.agree(each.record(), copy)) {
+                // The feed announces nothing of an application's streams under its own prefix.
+                boolean isUnannounced = hasMetadata || FeedSetting.owns(each.stream());
+                if (copy == null || isUnannounced || !StandbyRecords.agree(each.record(), copy)) {
                     tasks.add(() -> check(each.stream(), hasMetadata));
                 }
             }
@@ -141,7 +144,7 @@ final class Pass {
 
     /** A stream that fails is left to the problems if they have room for it. */
     private CompletableFuture<Boolean> check(StreamName stream, boolean withMetadata) {
-        return streams.check(stream, withMetadata, isCopy)
+        return streams.check(stream, withMetadata, isCopy ? Pace.APPENDS : Pace.NONE)
                 .thenCompose(outcome -> outcome.isSettled() || outcome.isNoted()
                         ? completedFuture(true)
                         : later(() -> check(stream, withMetadata)));

@@ -44,12 +44,10 @@ public final class Promotion {
 
     private final Cluster standby;
     private final Reports reports;
-    private final LongSupplier timeOfDay;
 
     public Promotion(Link standby, RandomGenerator random, LongSupplier timeOfDay) {
         this.standby = Cluster.standby(standby);
-        this.timeOfDay = timeOfDay;
-        reports = new Reports(this.standby, random);
+        reports = new Reports(this.standby, random, timeOfDay);
     }
 
     /** Tells the mirror to stop, and gives what it last knew. Only the cluster's admin is told the lineage, and may go on. */
@@ -72,7 +70,7 @@ public final class Promotion {
 
     private CompletableFuture<MirrorReport> reach(Phase phase, boolean acceptsIncomplete) {
         return reports.last().thenCompose(stored -> {
-            MirrorReport last = stored.report().after(timeOfDay.getAsLong() - stored.timeMillis());
+            MirrorReport last = stored.report();
             if (last.phase().compareTo(phase) >= 0) {
                 return completedFuture(last);
             }

@@ -7,15 +7,19 @@ import io.streamlift.protocol.wire.MalformedException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The standby's stream of reports. Each is appended at an expected position, so a process finds out when another has written one. */
 final class Reports {
-    /** A report, the position after it, and the standby's time of day at which it was stored. */
-    record Stored(MirrorReport report, long end, long timeMillis) {
-        static Stored of(StoredEvent event) {
+    /** A report with its lags as of now, the position after it, and how long ago it was stored. */
+    record Stored(MirrorReport report, long end, long ageMillis) {
+        static Stored of(StoredEvent event, long nowMillis) {
             try {
-                return new Stored(MirrorReport.of(event.event()), event.position() + 1, event.timeMillis());
+                return new Stored(
+                        MirrorReport.of(event, nowMillis),
+                        event.position() + 1,
+                        Math.max(0, nowMillis - event.timeMillis()));
             } catch (MalformedException e) {
                 throw MirrorException.fatal(
                         Standby.REPORTS + " does not end with a mirror's report: " + e.getMessage());
@@ -25,14 +29,17 @@ final class Reports {
 
     private final Cluster standby;
     private final RandomGenerator random;
+    private final LongSupplier timeOfDay;
 
-    Reports(Cluster standby, RandomGenerator random) {
+    Reports(Cluster standby, RandomGenerator random, LongSupplier timeOfDay) {
+        this.timeOfDay = timeOfDay;
         this.standby = standby;
         this.random = random;
     }
 
     CompletableFuture<Optional<Stored>> find() {
-        return standby.last(Standby.REPORTS).thenApply(last -> last.map(Stored::of));
+        return standby.last(Standby.REPORTS)
+                .thenApply(last -> last.map(event -> Stored.of(event, timeOfDay.getAsLong())));
     }
 
     CompletableFuture<Stored> last() {

@@ -44,7 +44,7 @@ final class Setup {
         this.driver = driver;
         this.timeOfDay = timeOfDay;
         this.options = options;
-        reports = new Reports(standby, driver.random());
+        reports = new Reports(standby, driver.random(), timeOfDay);
     }
 
     CompletableFuture<MirrorContext> run() {
@@ -114,7 +114,17 @@ final class Setup {
             }
             String group = "mirror-" + to.cluster().toString().substring(0, 8);
             var first = new MirrorReport(
-                    from.cluster(), options.prefix(), group, 0, MirrorReport.Phase.COPYING, 0, null, 0, 0, List.of());
+                    from.cluster(),
+                    options.prefix(),
+                    group,
+                    0,
+                    MirrorReport.Phase.COPYING,
+                    0,
+                    null,
+                    timeOfDay.getAsLong(),
+                    0,
+                    0,
+                    List.of());
             return requireEmpty(null)
                     .thenCompose(_ -> create(
                             new NewStream(Standby.REPORTS, factor, LAST_EVENT),
@@ -169,11 +179,12 @@ final class Setup {
                         ? completedFuture(record)
                         : create(new NewStream(Standby.MARK, factor, Retention.EVERYTHING, mark))
                                 .thenCompose(_ -> standby.describe(Standby.MARK)))
-                .thenApply(record -> {
+                .thenCompose(record -> {
                     if (!record.recovery().isStandby()) {
                         throw promoted();
                     }
-                    return record.recovery();
+                    // So its nodes store the record, and a rebuilt registry still has it.
+                    return standby.survey(Standby.MARK, record.epoch()).thenApply(_ -> record.recovery());
                 });
     }
 

@@ -7,23 +7,29 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.Response;
 import java.util.concurrent.CompletableFuture;
 
-/** The link to a real cluster. Answers are handed to the I/O thread of the {@code home} client, which is the mirror's. */
-record SocketLink(StreamliftClient client, StreamliftClient home, Pacer pacer) implements Link {
-    @Override
-    public CompletableFuture<Response> send(Call call) {
-        CompletableFuture<Response> answer = new CompletableFuture<>();
-        ClientHooks.onCore(client, core -> call.start(core, response -> deliver(answer, response)));
-        return answer;
+/**
+ * The link to a real cluster. Answers are handed to the I/O thread of the {@code home} client, which is the mirror's.
+ *
+ * @param network admits calls at any rate
+ */
+record SocketLink(StreamliftClient client, StreamliftClient home, Pacer network, Pacer appends) implements Link {
+    SocketLink(StreamliftClient client, Pacer network) {
+        this(client, client, network, network);
     }
 
     @Override
-    public CompletableFuture<Response> sendPaced(int estimatedBytes, Call call) {
+    public CompletableFuture<Response> send(Pace pace, int estimatedBytes, Call call) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> deliver(answer, inTurn(estimatedBytes, call)));
+        if (pace == Pace.NONE || (pace == Pace.NETWORK && estimatedBytes == 0)) {
+            ClientHooks.onCore(client, core -> call.start(core, response -> deliver(answer, response)));
+        } else {
+            Pacer pacer = pace == Pace.NETWORK ? network : appends;
+            Thread.startVirtualThread(() -> deliver(answer, inTurn(pacer, estimatedBytes, call)));
+        }
         return answer;
     }
 
-    private Response inTurn(int estimatedBytes, Call call) {
+    private Response inTurn(Pacer pacer, int estimatedBytes, Call call) {
         try {
             return estimatedBytes == 0
                     ? pacer.ask(() -> start(call))

@@ -7,6 +7,7 @@ import io.streamlift.backup.AppendEnds;
 import io.streamlift.backup.PageCursor;
 import io.streamlift.backup.RestoredBirths;
 import io.streamlift.backup.format.Birth;
+import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.LastEvent;
@@ -58,11 +59,11 @@ final class StreamMirror {
      *
      * @param end the standby must have the events before this, if the source had them when it was first surveyed
      * @param firstKept the source is known to have a record with this, as a {@link Notice} counts it
-     * @param paced whether its calls wait their turn. They do so anyway once it has met a long history
+     * @param pace that of its calls, until it meets a long history or a backlog
      */
-    record Goal(long end, long firstKept, boolean withMetadata, boolean paced) {
-        static Goal everything(boolean withMetadata, boolean paced) {
-            return new Goal(Long.MAX_VALUE, 0, withMetadata, paced);
+    record Goal(long end, long firstKept, boolean withMetadata, Pace pace) {
+        static Goal everything(boolean withMetadata, Pace pace) {
+            return new Goal(Long.MAX_VALUE, 0, withMetadata, pace);
         }
     }
 
@@ -75,7 +76,7 @@ final class StreamMirror {
 
     private long goalEnd;
     private boolean wantsMetadata;
-    private boolean paced;
+    private Pace pace;
     private boolean readsLarge;
     private int roundsInVain;
     private int largestPageBytes;
@@ -93,7 +94,7 @@ final class StreamMirror {
         firstKept = goal.firstKept();
         goalEnd = goal.end();
         wantsMetadata = goal.withMetadata();
-        paced = goal.paced();
+        pace = goal.pace();
     }
 
     /** Fails with a {@link MirrorException}. */
@@ -135,7 +136,7 @@ final class StreamMirror {
                     "the standby's stream has been promoted or recovered by force, and takes appends of its own");
         }
         Response.Surveyed before = seen;
-        if (paced && before == null) {
+        if (pace != Pace.NONE && before == null) {
             return again(survey());
         }
         return read(before).thenCompose(page -> survey().thenCompose(state -> compare(before, page, state)));
@@ -160,13 +161,13 @@ final class StreamMirror {
         Retention retention = kept.from(state.firstPosition() - (hasOnlyExpired ? 1 : 0));
         // Every set of metadata makes an epoch.
         wantsMetadata |= record.epoch() > 1 && !retention.keepsEverything();
-        paced |= state.bytes() > Limits.PAGE_BYTES;
+        pace = state.bytes() > Limits.PAGE_BYTES ? Pace.APPENDS : pace;
         return again(copy.create(creations, new NewStream(name, factor, retention, recovery)));
     }
 
     private CompletableFuture<Response.Page> read(Response.@Nullable Surveyed before) {
         long from = copy.end() - (copy.last() == null ? 0 : 1);
-        int limit = paced ? Limits.MAX_READ_EVENTS : FIRST_READ_EVENTS;
+        int limit = pace == Pace.NONE ? FIRST_READ_EVENTS : Limits.MAX_READ_EVENTS;
         long estimate = before == null
                 ? GUESSED_PAGE_BYTES
                 : Math.clamp(before.nextPosition() - from, 1, limit) * (long) PageCursor.eventBytesOf(before);
@@ -246,7 +247,9 @@ final class StreamMirror {
         EventBlock lacking = read.slice(Math.clamp(copy.end() - page.firstPosition(), 0, read.count()), read.count());
         // A page may end inside an append, but a stream must not.
         EventBlock whole = lacking.slice(0, AppendEnds.within(lacking, Limits.MAX_APPEND_BYTES));
-        paced |= read.sizeBytes() > Limits.PAGE_BYTES / 2 && copy.end() + whole.count() < goalEnd;
+        if (read.sizeBytes() > Limits.PAGE_BYTES / 2 && copy.end() + whole.count() < goalEnd) {
+            pace = pace.atLeast(Pace.NETWORK);
+        }
         if (whole.count() == 0) {
             readsLarge = read.count() > 0;
             return finish(state);
@@ -356,11 +359,11 @@ final class StreamMirror {
     }
 
     private Cluster source() {
-        return context.source().pacedIf(paced);
+        return context.source().at(pace);
     }
 
     private Cluster standby() {
-        return context.standby().pacedIf(paced);
+        return context.standby().at(pace);
     }
 
     private static CompletableFuture<Boolean> again(CompletableFuture<?> step) {

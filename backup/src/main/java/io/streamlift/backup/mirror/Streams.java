@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.backup.mirror.StreamMirror.Goal;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.MirrorReport.Problem;
@@ -50,8 +51,8 @@ final class Streams {
     }
 
     /** Takes nothing for granted of the standby, and copies all that the source has. */
-    CompletableFuture<Outcome> check(StreamName stream, boolean withMetadata, boolean paced) {
-        return inTurn(stream, Goal.everything(withMetadata, paced), true);
+    CompletableFuture<Outcome> check(StreamName stream, boolean withMetadata, Pace pace) {
+        return inTurn(stream, Goal.everything(withMetadata, pace), true);
     }
 
     void checkProblems() {
@@ -59,7 +60,7 @@ final class Streams {
                 .map(Problem::stream)
                 .filter(stream -> !underWay.containsKey(stream))
                 .forEach(stream -> {
-                    var _ = check(stream, true, true);
+                    var _ = check(stream, true, Pace.NETWORK);
                 });
     }
 
@@ -88,7 +89,7 @@ final class Streams {
         StandbyStream copy = known == null || afresh ? new StandbyStream(stream) : known;
         // Its success ends the problem, so it must do all that the attempt which failed was to do.
         Goal goal =
-                waiting.containsKey(stream) ? new Goal(Long.MAX_VALUE, asked.firstKept(), true, asked.paced()) : asked;
+                waiting.containsKey(stream) ? new Goal(Long.MAX_VALUE, asked.firstKept(), true, asked.pace()) : asked;
         StreamMirror mirror = new StreamMirror(context, creations, stream, copy, goal);
         var _ = mirror.run().whenComplete((_, failure) -> {
             underWay.remove(stream, outcome);

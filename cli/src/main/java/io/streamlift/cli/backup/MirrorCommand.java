@@ -2,6 +2,7 @@ package io.streamlift.cli.backup;
 
 import io.streamlift.backup.mirror.Mirrors;
 import io.streamlift.backup.run.Progress;
+import io.streamlift.cli.session.Durations;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
@@ -31,10 +32,19 @@ public final class MirrorCommand {
             header = "Ask a standby how far it is behind its source.",
             exitCodeListHeading = "%nExit codes:%n",
             exitCodeList = {
-                "0:the mirror runs, has copied all streams and names no problem; or the standby has been promoted",
+                "0:the mirror runs, has copied all streams, is within --max-lag and names no stream; or the standby has been promoted",
                 "1:anything else"
             })
-    int status(@Mixin Target target, @Mixin Output output) {
+    int status(
+            @Option(
+                            names = "--max-lag",
+                            paramLabel = "TIME",
+                            defaultValue = "1m",
+                            description = "Exit with 1 if events are further behind. Default: ${DEFAULT-VALUE}.")
+                    String maxLag,
+            @Mixin Target target,
+            @Mixin Output output) {
+        long maxLagMillis = Durations.millis("--max-lag", maxLag);
         try (Session session = target.connect()) {
             Mirrors.Status status = Mirrors.status(session.client());
             MirrorReport report = status.report();
@@ -42,6 +52,7 @@ public final class MirrorCommand {
             output.print(view, view.text());
             boolean follows = report.phase() == MirrorReport.Phase.FOLLOWING
                     && view.running()
+                    && report.lagMillis() <= maxLagMillis
                     && report.problems().isEmpty();
             return follows || report.phase() == MirrorReport.Phase.PROMOTED ? 0 : 1;
         }

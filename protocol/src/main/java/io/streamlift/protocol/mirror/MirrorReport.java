@@ -1,6 +1,7 @@
 package io.streamlift.protocol.mirror;
 
 import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param process the one that wrote it
  * @param feed the id of the source's feed in which the group is known to exist, or 0
  * @param copiedThrough while it copies, the last of the streams that have all been copied or are among the problems
- * @param lagMillis the standby had all the news that the source's feed had stored this long before the report
+ * @param asOfMillis the time of day at which the two lags held
+ * @param lagMillis the standby had all the news that the source's feed had stored this long before
  * @param sweptMillis the same for what the feed does not announce: limits, metadata and streams without events
  */
 public record MirrorReport(
@@ -28,6 +30,7 @@ public record MirrorReport(
         Phase phase,
         long feed,
         @Nullable StreamName copiedThrough,
+        long asOfMillis,
         long lagMillis,
         long sweptMillis,
         List<Problem> problems) {
@@ -66,8 +69,7 @@ public record MirrorReport(
         }
     }
 
-    /** Throws {@link MalformedException} for any other event. */
-    public static MirrorReport of(Event event) {
+    private static MirrorReport of(Event event) {
         if (!event.type().equals(TYPE)) {
             throw new MalformedException("an event of the type '" + event.type() + "'");
         }
@@ -80,6 +82,7 @@ public record MirrorReport(
                 in.oneOf(Phase.values()),
                 in.varlong(),
                 in.bool() ? StreamName.read(in) : null,
+                in.varlong(),
                 in.varlong(),
                 in.varlong(),
                 in.list(Problem::read));
@@ -97,31 +100,40 @@ public record MirrorReport(
         if (copiedThrough != null) {
             copiedThrough.write(out);
         }
+        out.varint(asOfMillis);
         out.varint(lagMillis);
         out.varint(sweptMillis);
         out.list(problems, Problem::write);
         return new Event(id, TYPE, new byte[0], out.toByteArray(), false);
     }
 
-    /** What is known that much later, if no other report has come. */
-    public MirrorReport after(long millis) {
-        long later = phase.isMirroring() ? Math.max(0, millis) : 0;
+    /**
+     * The report that the event has, with its lags as they are by now if no other has come. The earlier of the writer's time and the event's
+     * counts, so neither a write that was held up nor a fast clock hides any lag. Throws {@link MalformedException} for any other event.
+     */
+    public static MirrorReport of(StoredEvent stored, long nowMillis) {
+        MirrorReport last = of(stored.event());
+        long ageMillis = Math.max(0, nowMillis - Math.min(last.asOfMillis, stored.timeMillis()));
+        return last.with(last.phase, nowMillis, last.phase.isMirroring() ? ageMillis : 0);
+    }
+
+    public MirrorReport in(Phase next) {
+        return with(next, asOfMillis, 0);
+    }
+
+    private MirrorReport with(Phase next, long nowMillis, long moreMillis) {
         return new MirrorReport(
                 source,
                 prefix,
                 group,
                 process,
-                phase,
+                next,
                 feed,
                 copiedThrough,
-                lagMillis + later,
-                sweptMillis + later,
+                nowMillis,
+                lagMillis + moreMillis,
+                sweptMillis + moreMillis,
                 problems);
-    }
-
-    public MirrorReport in(Phase next) {
-        return new MirrorReport(
-                source, prefix, group, process, next, feed, copiedThrough, lagMillis, sweptMillis, problems);
     }
 
     public long count(boolean diverged) {

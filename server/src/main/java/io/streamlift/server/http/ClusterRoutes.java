@@ -185,8 +185,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         return client.withDeadline(FEED_DEADLINE)
                 .readBackward(Standby.REPORTS.toString(), StreamliftClient.END, 1)
                 .thenApply(last -> last.stream()
-                        .map(stored ->
-                                MirrorReport.of(stored.event()).after(System.currentTimeMillis() - stored.timeMillis()))
+                        .map(stored -> MirrorReport.of(stored, System.currentTimeMillis()))
                         .filter(mirror -> mirror.phase().isMirroring())
                         .findFirst())
                 .exceptionally(_ -> Optional.empty());

@@ -12,8 +12,11 @@ import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,8 +27,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
 /** A mirror between two clusters of real processes. The simulator's {@code MirrorStormTest} has far more faults, and checks each moment. */
 class MirrorClustersTest {
@@ -57,11 +61,9 @@ class MirrorClustersTest {
                         node.start();
                     }
                 }
-                awaitCaughtUp(standby);
+                awaitEqual(source, standby, "s/");
             }
 
-            assertThat(withoutFactors(StreamContents.under(standby, "s/")))
-                    .isEqualTo(withoutFactors(StreamContents.under(source, "s/")));
             for (RandomStream stream : streams) {
                 assertThat(RandomStream.State.of(standby, stream.name))
                         .as(stream.name)
@@ -73,6 +75,7 @@ class MirrorClustersTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void aSecuredStandbyIsPromotedWithoutItsSourceAndAMirrorThatWakesLaterChangesNothing(@TempDir Path dir)
             throws Exception {
         try (SecuredCluster main = new SecuredCluster("mirror-main", 1);
@@ -91,7 +94,7 @@ class MirrorClustersTest {
             try {
                 List<Event> retried = TestCluster.oneEvent();
                 assertThat(source.blocking.append("chat/1", retried)).isEqualTo(new AppendResult.Appended(1, 2));
-                awaitCaughtUp(standby);
+                awaitEqual(source, standby, "chat/");
                 TestCluster.eventually(
                         "the tokens have been saved",
                         () -> standby.client
@@ -113,6 +116,7 @@ class MirrorClustersTest {
                         .isNotInstanceOf(AppendResult.Appended.class);
 
                 signal("STOP", mirror);
+                TestCluster.eventually("the mirror stands still", () -> isStopped(mirror));
                 source.appendToEach(List.of("chat/1", "chat/3"));
                 source.client.retention("chat/2").deleteForGood().join();
                 LocalProcess lost = main.node();
@@ -169,21 +173,29 @@ class MirrorClustersTest {
         return cluster.local.admin().token();
     }
 
-    /** Until the mirror says that it has all that the source has now, which the feed has within a second of a quiet cluster. */
-    private static void awaitCaughtUp(TestCluster standby) throws InterruptedException {
-        long fromNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
-        TestCluster.eventually("the mirror has caught up", () -> {
-            long askedNanos = System.nanoTime();
-            Cli status = standby.cli("mirror status --json");
-            if (status.exitCode() != 0) {
-                return false;
-            }
-            JsonNode report = status.json();
-            double seconds = Math.max(
-                    report.get("lag_seconds").asDouble(),
-                    report.get("sweep_lag_seconds").asDouble());
-            return askedNanos - fromNanos > seconds * 1e9;
-        });
+    private static void awaitEqual(TestCluster source, TestCluster standby, String prefix) throws InterruptedException {
+        Map<String, List<String>> wanted = withoutFactors(StreamContents.under(source, prefix));
+        // First the names, since a stream cannot be described while it is deleted for good.
+        TestCluster.eventually(
+                "the standby has the source's streams",
+                () -> namesOn(standby, prefix).equals(namesOn(source, prefix)));
+        TestCluster.eventually(
+                "the standby has all that the source has",
+                () -> standby.cli("mirror status").exitCode() == 0
+                        && withoutFactors(StreamContents.under(standby, prefix)).equals(wanted));
+    }
+
+    /** With those that are deleted for good, and whether they are. */
+    private static List<String> namesOn(TestCluster cluster, String prefix) {
+        return cluster
+                .client
+                .admin()
+                .send(new AdminRequest.ListByPrefix(prefix, null, STREAMS, true), RegistryReply.Streams.class)
+                .join()
+                .streams()
+                .stream()
+                .map(entry -> entry.stream() + " " + entry.record().retention().deleted())
+                .toList();
     }
 
     private static Map<String, List<String>> withoutFactors(Map<String, List<String>> streams) {
@@ -192,10 +204,19 @@ class MirrorClustersTest {
     }
 
     private static void signal(String name, Process process) throws IOException, InterruptedException {
-        assertThat(new ProcessBuilder("kill", "-" + name, Long.toString(process.pid()))
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
                         .start()
                         .waitFor())
                 .isZero();
+    }
+
+    private static boolean isStopped(Process process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/status"))
+                    .contains("(stopped)");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A mirror whose connections the test can cut. */

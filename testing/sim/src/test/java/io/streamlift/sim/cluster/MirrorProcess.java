@@ -116,25 +116,17 @@ final class MirrorProcess {
 
     private Link linkOf(SimClient client) {
         ClientCore core = client.driver(0).client();
-        return new Link() {
-            @Override
-            public CompletableFuture<Response> send(Call call) {
-                CompletableFuture<Response> answer = new CompletableFuture<>();
-                boolean isLost = dice.chance(clusters.callFaults);
-                later(() -> client.execute(() -> call.start(core, response -> {
-                    Response told = isLost ? new Response.Failure(0, ErrorCode.UNKNOWN, "lost by the test") : response;
-                    later(() -> run(() -> answer.complete(told)));
-                })));
-                if (dice.chance(clusters.callFaults)) {
-                    clusters.world.after(delay(), () -> client.execute(() -> call.start(core, _ -> {})));
-                }
-                return answer;
+        return (_, _, call) -> {
+            CompletableFuture<Response> answer = new CompletableFuture<>();
+            boolean isLost = dice.chance(clusters.callFaults);
+            later(() -> client.execute(() -> call.start(core, response -> {
+                Response told = isLost ? new Response.Failure(0, ErrorCode.UNKNOWN, "lost by the test") : response;
+                later(() -> run(() -> answer.complete(told)));
+            })));
+            if (dice.chance(clusters.callFaults)) {
+                clusters.world.after(delay(), () -> client.execute(() -> call.start(core, _ -> {})));
             }
-
-            @Override
-            public CompletableFuture<Response> sendPaced(int estimatedBytes, Call call) {
-                return send(call);
-            }
+            return answer;
         };
     }
 

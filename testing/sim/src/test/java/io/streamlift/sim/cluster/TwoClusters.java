@@ -91,7 +91,7 @@ final class TwoClusters {
                 .thenApply(answer -> answer instanceof Response.Page page
                         ? page.events().toEvents(0).stream()
                                 .findFirst()
-                                .map(last -> MirrorReport.of(last.event()).after(wallMillis() - last.timeMillis()))
+                                .map(last -> MirrorReport.of(last, wallMillis()))
                         : Optional.empty());
     }
 
