@@ -34,7 +34,7 @@ The feed's worker gained `NoticeHandler` for this. Its checkpoints, parking and 
 Two small rules close the rest, and `mirror.pml` fails without either.
 
 - **An import can name the epoch that it is meant for.** Changes of retention already could. The promotion gives each stream a new epoch, and tells its leader.
-- **The registry goes by the record of `$mirror/standby`.** While that is a standby's, so is every new stream. Afterwards it creates no such stream. A record was chosen over a new table, since it needs no new logged command, and a rebuilt registry gets it back from the nodes.
+- **The registry goes by the record of `$mirror/standby`.** While that is a standby's, it creates only streams with such records. Afterwards it creates no such stream. A record was chosen over a new table, since it needs no new logged command, and a rebuilt registry gets it back from the nodes.
 
 The price is that a promotion makes one change of the registry for each stream.
 
@@ -62,6 +62,8 @@ The feed's own lag is as of a checkpoint, and is read at the source, which is th
 | A retry of an append whose first events were deleted was told "invalid", which says that it was never stored. | The first 12 seeds | A restore's log begins after such events, but the standby's has stand-ins there. The leader now asks the filter of gone ids. |
 | One of two mirrors that started together said that the standby held other data. | Seed 40 | It had found no report, and then the other's streams. |
 | No sweep ran for minutes after a cut. | A scenario, and the check of the promises | The pause was nine times the last sweep's duration, which an outage stretches. It now goes by the streams that were listed and checked. |
+| A stream stayed at factor 1 though its source had 3. | Following the manual | A refused append had created it first, at the standby's default factor. The registry now creates nothing for an application there. |
+| An export of a standby had the hashes of the source's tokens. | Following the manual | It has its own listing. One test of a name now serves backups, salvages, exports and the mirror. |
 | The lag was up to seconds too low. | Seeds 79 and 82 | A report's age counted from when it was stored, so the delay of that write was lost. It now carries the writer's time too. |
 
 ## Measurements

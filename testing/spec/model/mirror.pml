@@ -1,7 +1,7 @@
 /*
- * One stream of a standby, its mirrors and its promotion (StreamMirror, Promotion, Admission and RecordChanges.firstRecovery). Each of two
+ * One stream of a standby, its mirrors and its promotion (StreamMirror, Promotion, Admission and RecordChanges.isLeftToMirror). Each of two
  * mirrors looks at the stream, and makes a change from what it saw at any later time. The leader learns the registry's record late. An
- * application appends whenever it is let, and may be the first to name the stream. A promotion may break off and begin again.
+ * application appends whenever it is let, and tries to create the stream. A promotion may break off and begin again.
  *
  * No application's event is stored before the stream is opened, nor below its cut. Once a promotion has ended, the stream is open, and no
  * mirror creates or changes it.
@@ -53,7 +53,7 @@ init {
   do
   mirror(0) mirror(1)
   :: d_step { leadersEpoch < epoch -> learn(); printf("> the leader learns epoch %d\n", epoch) }
-  :: d_step { epoch == 0 -> create(!markIsOpen && BREAK != NEW_STREAMS_ARE_OPEN); printf("> an application creates the stream\n") }
+  :: d_step { epoch == 0 && (markIsOpen || BREAK == NEW_STREAMS_ARE_OPEN) -> create(false); printf("> an application creates the stream\n") }
   :: d_step { leadersEpoch > 0 && !isStandbyToLeader && end < MAX_END ->
        assert(markIsOpen && end >= cut); end++; printf("> an application appends\n") }
   :: d_step { step == 0 && !isPromoted && attempts < 2 ->

@@ -18,7 +18,6 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.cluster.ClusterView;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.GoodBackup;
@@ -34,7 +33,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one generation of a backup. It lists the streams, and copies from each one's leader what earlier runs have not saved. A run
@@ -138,7 +136,7 @@ public final class Backup {
         // A dead node may hold a million streams, and waiting out the deadline for each would take hours.
         if (!stream.listed().record().retention().deleted()
                 && silentQuorums.contains(quorum)
-                && !quorum.majority(id -> isUp(view.node(id)))) {
+                && !quorum.majority(view::isUp)) {
             fail(stream, segment, "its nodes are down");
             return;
         }
@@ -160,10 +158,6 @@ public final class Backup {
         } catch (BackupException e) {
             fail(stream, segment, String.valueOf(e.getMessage()));
         }
-    }
-
-    private static boolean isUp(@Nullable NodeInfo node) {
-        return node != null && node.state() == NodeInfo.State.UP;
     }
 
     private void fail(StreamBackup stream, SegmentWriter segment, String reason) {

@@ -10,7 +10,6 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.ImportedBirths;
@@ -72,7 +71,7 @@ public final class Export {
                 .run(client.blocking()
                         .list(prefix)
                         .map(StreamPage.Entry::name)
-                        .filter(name -> !FeedSetting.isMadeByAFeed(StreamName.of(name))));
+                        .filter(name -> Listing.isOfApplications(StreamName.of(name))));
     }
 
     void run(Stream<String> names) {

@@ -13,9 +13,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The registry's records under a prefix, in name order, fetched a page at a time. The feed's own streams are left out, and a mirror's. */
-final class Listing {
+/** The registry's records under a prefix, in name order, fetched a page at a time. It has only the streams of applications. */
+public final class Listing {
     private Listing() {}
+
+    /** Whether neither a feed nor a mirror keeps the stream for itself. No other is backed up, exported or mirrored. */
+    public static boolean isOfApplications(StreamName stream) {
+        return !FeedSetting.isMadeByAFeed(stream) && !Standby.owns(stream);
+    }
 
     static Stream<StreamEntry> under(StreamliftClient client, String prefix) {
         return Stream.iterate(
@@ -23,7 +28,7 @@ final class Listing {
                         Optional::isPresent,
                         page -> page.map(RegistryReply.Streams::resumeAfter).map(after -> page(client, prefix, after)))
                 .flatMap(page -> page.orElseThrow().streams().stream())
-                .filter(entry -> !FeedSetting.isMadeByAFeed(entry.stream()) && !Standby.owns(entry.stream()));
+                .filter(entry -> isOfApplications(entry.stream()));
     }
 
     private static RegistryReply.Streams page(StreamliftClient client, String prefix, @Nullable StreamName after) {

@@ -19,7 +19,6 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -111,8 +110,7 @@ public final class Restore {
             generation.forEachSegment(
                     progress::failed,
                     segment -> segment.stream()
-                            .filter(saved ->
-                                    saved.name().toString().startsWith(options.prefix) && !Standby.owns(saved.name()))
+                            .filter(saved -> saved.name().toString().startsWith(options.prefix))
                             .map(SavedStream::asIfPromoted)
                             .gather(Gatherers.mapConcurrent(
                                     STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, isFinal))))

@@ -42,41 +42,48 @@ final class Cluster {
     private final String name;
     private final Link link;
     private final Pace pace;
+    private final long questionMillis;
+    private final long changeMillis;
 
-    private Cluster(String name, Link link, Pace pace) {
+    private Cluster(String name, Link link, Pace pace, long questionMillis, long changeMillis) {
         this.name = name;
         this.link = link;
         this.pace = pace;
+        this.questionMillis = questionMillis;
+        this.changeMillis = changeMillis;
     }
 
     static Cluster source(Link link) {
-        return new Cluster("the source", link, Pace.NONE);
+        return new Cluster("the source", link, Pace.NONE, QUESTION_MILLIS, CHANGE_MILLIS);
     }
 
     static Cluster standby(Link link) {
-        return new Cluster("the standby", link, Pace.NONE);
+        return new Cluster("the standby", link, Pace.NONE, QUESTION_MILLIS, CHANGE_MILLIS);
     }
 
     Cluster at(Pace wanted) {
-        return wanted == pace ? this : new Cluster(name, link, wanted);
+        return wanted == pace ? this : new Cluster(name, link, wanted, questionMillis, changeMillis);
+    }
+
+    /** For a command that does not try again, and so gives each call all the time that the operator allows. */
+    Cluster waiting(long timeoutMillis) {
+        return new Cluster(name, link, pace, timeoutMillis, timeoutMillis);
     }
 
     CompletableFuture<ClusterView> view() {
-        return send(0, (core, to) -> core.fetchView(CHANGE_MILLIS, to))
+        return send(0, (core, to) -> core.fetchView(changeMillis, to))
                 .thenApply(answer -> expect(Response.View.class, answer).view());
     }
 
     <R extends RegistryReply> CompletableFuture<R> ask(AdminRequest request, Class<R> kind) {
-        return send(0, (core, to) -> core.administer(request, CHANGE_MILLIS, to))
-                .thenApply(answer -> {
-                    RegistryReply reply =
-                            expect(Response.Administered.class, answer).reply();
-                    if (!kind.isInstance(reply)) {
-                        throw MirrorException.passing(name + ": "
-                                + (reply instanceof RegistryReply.Rejected(String reason) ? reason : reply));
-                    }
-                    return kind.cast(reply);
-                });
+        return send(0, (core, to) -> core.administer(request, changeMillis, to)).thenApply(answer -> {
+            RegistryReply reply = expect(Response.Administered.class, answer).reply();
+            if (!kind.isInstance(reply)) {
+                throw MirrorException.passing(
+                        name + ": " + (reply instanceof RegistryReply.Rejected(String reason) ? reason : reply));
+            }
+            return kind.cast(reply);
+        });
     }
 
     CompletableFuture<StreamRecord> describe(StreamName stream) {
@@ -98,25 +105,25 @@ final class Cluster {
 
     /** Of a stream that is deleted for good, only the retention's word for that means anything. */
     CompletableFuture<Response.Surveyed> survey(StreamName stream, int leastEpoch) {
-        return send(0, (core, to) -> core.survey(stream, leastEpoch, QUESTION_MILLIS, to))
+        return send(0, (core, to) -> core.survey(stream, leastEpoch, questionMillis, to))
                 .thenApply(answer -> is(ErrorCode.DELETED, answer) ? DELETED : expect(Response.Surveyed.class, answer));
     }
 
     /** One page. It is empty too if the stream does not exist, or is deleted for good. */
     CompletableFuture<Response.Page> read(StreamName stream, long from, int limit, int estimatedBytes) {
-        long millis = pace == Pace.NONE ? QUESTION_MILLIS : CHANGE_MILLIS;
+        long millis = pace == Pace.NONE ? questionMillis : changeMillis;
         return page(estimatedBytes, (core, to) -> core.read(stream, from, limit, false, 1, millis, to));
     }
 
     /** As many pages as any event and the whole append after it can take. */
     CompletableFuture<Response.Page> readLarge(StreamName stream, long from) {
         int bytes = EventBlock.HEADER_BYTES + Limits.MAX_EVENT_BYTES + Limits.MAX_APPEND_BYTES;
-        return page(bytes, (core, to) -> core.read(stream, from, Integer.MAX_VALUE, false, bytes, CHANGE_MILLIS, to));
+        return page(bytes, (core, to) -> core.read(stream, from, Integer.MAX_VALUE, false, bytes, changeMillis, to));
     }
 
     /** Empty if the stream shows no event. */
     CompletableFuture<Optional<StoredEvent>> last(StreamName stream) {
-        return page(0, (core, to) -> core.read(stream, Request.END, 1, true, 1, QUESTION_MILLIS, to))
+        return page(0, (core, to) -> core.read(stream, Request.END, 1, true, 1, questionMillis, to))
                 .thenApply(page ->
                         page.events().toEvents(page.firstPosition()).stream().findFirst());
     }
@@ -124,7 +131,7 @@ final class Cluster {
     /** Says whether the event is stored at that position. If not, the stream has another end. */
     CompletableFuture<Boolean> append(StreamName stream, long expected, Event event) {
         EventBlock events = EventBlock.of(List.of(event));
-        return send(0, (core, to) -> core.append(stream, expected, events, QUESTION_MILLIS, to))
+        return send(0, (core, to) -> core.append(stream, expected, events, questionMillis, to))
                 .thenApply(answer -> !(answer instanceof Response.WrongPosition)
                         && expect(Response.Appended.class, answer).firstPosition() == expected);
     }
@@ -134,15 +141,14 @@ final class Cluster {
             StreamName stream, int epoch, long position, EventBlock events, ImportedBirths births, long nowMillis) {
         return send(
                         events.sizeBytes(),
-                        (core, to) ->
-                                core.append(stream, position, events, nowMillis, births, epoch, CHANGE_MILLIS, to))
+                        (core, to) -> core.append(stream, position, events, nowMillis, births, epoch, changeMillis, to))
                 .thenApply(answer -> !isOvertaken(answer)
                         && expect(Response.Appended.class, answer).firstPosition() == position);
     }
 
     /** Empty unless this call has made the change, to the record of that epoch. */
     CompletableFuture<Optional<Response.Retained>> change(StreamName stream, int epoch, RetentionChange change) {
-        return send(0, (core, to) -> core.retain(stream, Request.ANY_POSITION, change.onlyIn(epoch), CHANGE_MILLIS, to))
+        return send(0, (core, to) -> core.retain(stream, Request.ANY_POSITION, change.onlyIn(epoch), changeMillis, to))
                 .thenApply(answer -> isOvertaken(answer)
                         ? Optional.empty()
                         : Optional.of(expect(Response.Retained.class, answer)).filter(Response.Retained::made));

@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.backup.Listing;
 import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.backup.mirror.StreamMirror.Goal;
 import io.streamlift.feed.core.GroupWorker;
@@ -113,7 +114,7 @@ final class Follower implements NoticeHandler {
 
     @Override
     public void catchUp(Notice rest, boolean hasFailedBefore, Outcome outcome) {
-        if (!Pass.isMirrored(rest.stream())) {
+        if (!Listing.isOfApplications(rest.stream())) {
             outcome.report(true, 0);
             return;
         }

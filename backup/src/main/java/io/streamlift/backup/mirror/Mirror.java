@@ -23,8 +23,9 @@ public final class Mirror {
      * What to mirror.
      *
      * @param factor that of each new stream of the standby, or 0 for its source's, as far as the standby has the nodes
+     * @param startMillis how long each of the first checks may take
      */
-    public record Options(String prefix, int factor) {}
+    public record Options(String prefix, int factor, long startMillis) {}
 
     private final MirrorContext context;
     private final Reports reports;
@@ -63,13 +64,11 @@ public final class Mirror {
             LongSupplier timeOfDay,
             Options options,
             Consumer<MirrorReport> reported) {
-        return new Setup(Cluster.source(source), Cluster.standby(standby), driver, timeOfDay, options)
-                .run()
-                .thenApply(context -> {
-                    Mirror mirror = new Mirror(context, reported);
-                    mirror.tick();
-                    return mirror;
-                });
+        return new Setup(source, standby, driver, timeOfDay, options).run().thenApply(context -> {
+            Mirror mirror = new Mirror(context, reported);
+            mirror.tick();
+            return mirror;
+        });
     }
 
     /** Completes normally after {@link #stop}, and otherwise with what has ended the mirror. It waits out every failure that can pass. */

@@ -9,6 +9,7 @@ import io.streamlift.feed.Ticker;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.stream.StreamName;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -54,7 +55,11 @@ public final class Mirrors {
                             System::currentTimeMillis,
                             options,
                             observer::reported));
-            Runnable save = savingSettings(source, standby, options.prefix(), observer::note);
+            Runnable save = savingSettings(source, standby, options.prefix(), sentence -> {
+                if (!settings.isShutdown()) {
+                    observer.note(sentence);
+                }
+            });
             var _ = settings.scheduleWithFixedDelay(save, 0, SETTINGS_SECONDS, TimeUnit.SECONDS);
             observer.started(() -> {
                 ClientHooks.onCore(source, _ -> mirror.stop());
@@ -70,20 +75,26 @@ public final class Mirrors {
     /** The mirror's last report, with its lags as of now by this machine's clock, and how old it is. */
     public record Status(MirrorReport report, long ageMillis) {}
 
-    public static Status status(StreamliftClient standby) {
+    public static Status status(StreamliftClient standby, Duration timeout) {
         try (Pacer network = Pacer.fixed(0)) {
             var reports = new Reports(
-                    Cluster.standby(new SocketLink(standby, network)), new SecureRandom(), System::currentTimeMillis);
+                    Cluster.standby(new SocketLink(standby, network)).waiting(timeout.toMillis()),
+                    new SecureRandom(),
+                    System::currentTimeMillis);
             Reports.Stored stored = await(standby, _ -> reports.last());
             return new Status(stored.report(), stored.ageMillis());
         }
     }
 
     /** Gives the mirror's last report, which is one of a promotion if this is a repeat. It has ended unless the progress counts a failure. */
-    public static MirrorReport promote(StreamliftClient standby, boolean acceptsIncomplete, Progress progress) {
+    public static MirrorReport promote(
+            StreamliftClient standby, Duration timeout, boolean acceptsIncomplete, Progress progress) {
         try (Pacer network = Pacer.fixed(0)) {
-            var promotion =
-                    new Promotion(new SocketLink(standby, network), new SecureRandom(), System::currentTimeMillis);
+            var promotion = new Promotion(
+                    new SocketLink(standby, network),
+                    timeout.toMillis(),
+                    new SecureRandom(),
+                    System::currentTimeMillis);
             MirrorReport last = await(standby, _ -> promotion.begin(acceptsIncomplete));
             if (last.phase() == MirrorReport.Phase.PROMOTED) {
                 return last;

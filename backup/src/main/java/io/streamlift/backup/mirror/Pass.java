@@ -3,10 +3,10 @@ package io.streamlift.backup.mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.streamlift.backup.Listing;
 import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
-import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -62,10 +62,6 @@ final class Pass {
         return new Pass(context, streams, false, null);
     }
 
-    static boolean isMirrored(StreamName stream) {
-        return !FeedSetting.isMadeByAFeed(stream) && !Standby.owns(stream);
-    }
-
     /** Ends with true once each stream has been checked or is among the problems. It waits out every failure that can pass. */
     CompletableFuture<Boolean> run() {
         return walk.run();
@@ -97,7 +93,7 @@ final class Pass {
 
     private CompletableFuture<Walk.Page> plan(@Nullable StreamName after, RegistryReply.Streams page) {
         List<StreamEntry> listed = page.streams().stream()
-                .filter(each -> isMirrored(each.stream()))
+                .filter(each -> Listing.isOfApplications(each.stream()))
                 .toList();
         if (listed.isEmpty()) {
             return completedFuture(new Walk.Page(List.of(), page.resumeAfter()));

@@ -3,8 +3,11 @@ package io.streamlift.backup.mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.streamlift.backup.Listing;
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.mirror.MirrorReport;
@@ -13,8 +16,11 @@ import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -45,8 +51,11 @@ public final class Promotion {
     private final Cluster standby;
     private final Reports reports;
 
-    public Promotion(Link standby, RandomGenerator random, LongSupplier timeOfDay) {
-        this.standby = Cluster.standby(standby);
+    /** The quorums on which a stream has failed. */
+    private final Set<NodeList> failedQuorums = new HashSet<>();
+
+    public Promotion(Link standby, long timeoutMillis, RandomGenerator random, LongSupplier timeOfDay) {
+        this.standby = Cluster.standby(standby).waiting(timeoutMillis);
         reports = new Reports(this.standby, random, timeOfDay);
     }
 
@@ -105,25 +114,38 @@ public final class Promotion {
 
     private CompletableFuture<Walk.Page> pageAfter(@Nullable StreamName after, Listener listener) {
         return standby.list("", after)
-                .thenApply(page -> new Walk.Page(
-                        page.streams().stream()
-                                .filter(each -> Pass.isMirrored(each.stream())
-                                        && !each.record().retention().deleted())
-                                .<Supplier<CompletableFuture<?>>>map(each -> () ->
-                                        openOrName(each.stream(), each.record().epoch(), listener))
-                                .toList(),
-                        page.resumeAfter()));
+                .thenCombine(
+                        standby.view(),
+                        (page, view) -> new Walk.Page(
+                                page.streams().stream()
+                                        .filter(each -> Listing.isOfApplications(each.stream())
+                                                && !each.record().retention().deleted())
+                                        .<Supplier<CompletableFuture<?>>>map(
+                                                each -> () -> openOrName(each, view, listener))
+                                        .toList(),
+                                page.resumeAfter()));
     }
 
-    private CompletableFuture<?> openOrName(StreamName stream, int epoch, Listener listener) {
-        return open(stream, epoch, 1).thenRun(() -> listener.opened(stream)).exceptionallyCompose(failure -> {
-            if (MirrorException.kindOf(failure) == MirrorException.Kind.FATAL) {
-                return failedFuture(failure);
-            }
-            listener.failed(
-                    stream, String.valueOf(MirrorException.causeOf(failure).getMessage()));
+    private CompletableFuture<?> openOrName(StreamEntry listed, ClusterView view, Listener listener) {
+        StreamName stream = listed.stream();
+        NodeList quorum = listed.record().quorum();
+        // A dead node may hold a million streams, and waiting for each would hold up all the others.
+        if (failedQuorums.contains(quorum) && !quorum.majority(view::isUp)) {
+            listener.failed(stream, "its nodes are down");
             return completedFuture(null);
-        });
+        }
+        return open(stream, listed.record().epoch(), 1)
+                .thenRun(() -> listener.opened(stream))
+                .exceptionallyCompose(failure -> {
+                    if (MirrorException.kindOf(failure) == MirrorException.Kind.FATAL) {
+                        return failedFuture(failure);
+                    }
+                    failedQuorums.add(quorum);
+                    listener.failed(
+                            stream,
+                            String.valueOf(MirrorException.causeOf(failure).getMessage()));
+                    return completedFuture(null);
+                });
     }
 
     /** It ends only with a survey that shows the stream open. Its leader and a majority then know the epoch that shuts the mirror out. */

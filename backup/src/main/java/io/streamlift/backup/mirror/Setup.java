@@ -2,6 +2,7 @@ package io.streamlift.backup.mirror;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.streamlift.backup.Listing;
 import io.streamlift.feed.core.Driver;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -31,6 +32,8 @@ final class Setup {
     private static final int OWN_FACTOR = 3;
     private static final Retention LAST_EVENT = new Retention(0, Retention.UNLIMITED, 1, false);
 
+    private final Link toSource;
+    private final Link toStandby;
     private final Cluster source;
     private final Cluster standby;
     private final Driver driver;
@@ -38,9 +41,11 @@ final class Setup {
     private final Mirror.Options options;
     private final Reports reports;
 
-    Setup(Cluster source, Cluster standby, Driver driver, LongSupplier timeOfDay, Mirror.Options options) {
-        this.source = source;
-        this.standby = standby;
+    Setup(Link toSource, Link toStandby, Driver driver, LongSupplier timeOfDay, Mirror.Options options) {
+        this.toSource = toSource;
+        this.toStandby = toStandby;
+        source = Cluster.source(toSource).waiting(options.startMillis());
+        standby = Cluster.standby(toStandby).waiting(options.startMillis());
         this.driver = driver;
         this.timeOfDay = timeOfDay;
         this.options = options;
@@ -69,8 +74,8 @@ final class Setup {
                         .thenCompose(_ -> claim(from, to, Math.min(OWN_FACTOR, nodes)))
                         .thenCompose(_ -> mark(Math.min(OWN_FACTOR, nodes)))
                         .thenApply(mark -> new MirrorContext(
-                                source,
-                                standby,
+                                Cluster.source(toSource),
+                                Cluster.standby(toStandby),
                                 driver,
                                 timeOfDay,
                                 from.cluster(),
@@ -162,7 +167,7 @@ final class Setup {
         return standby.list("", after).thenCompose(page -> {
             for (StreamEntry each : page.streams()) {
                 require(
-                        !Pass.isMirrored(each.stream())
+                        !Listing.isOfApplications(each.stream())
                                 || each.record().recovery().isStandby(),
                         "the standby holds other data, such as the stream '" + each.stream()
                                 + "'. A mirror needs a new, empty cluster");

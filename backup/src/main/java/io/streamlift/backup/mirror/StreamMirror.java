@@ -133,7 +133,7 @@ final class StreamMirror {
         }
         if (!copy.record().recovery().isStandby()) {
             throw MirrorException.diverged(
-                    "the standby's stream has been promoted or recovered by force, and takes appends of its own");
+                    "the standby's stream was not made by the mirror, or has been recovered by force, and takes appends of its own");
         }
         Response.Surveyed before = seen;
         if (pace != Pace.NONE && before == null) {

@@ -46,7 +46,7 @@ public final class MirrorCommand {
             @Mixin Output output) {
         long maxLagMillis = Durations.millis("--max-lag", maxLag);
         try (Session session = target.connect()) {
-            Mirrors.Status status = Mirrors.status(session.client());
+            Mirrors.Status status = Mirrors.status(session.client(), target.timeout());
             MirrorReport report = status.report();
             MirrorView view = MirrorView.of(report, status.ageMillis());
             output.print(view, view.text());
@@ -77,7 +77,7 @@ public final class MirrorCommand {
         MirrorReport last;
         try (report;
                 Session session = target.connect()) {
-            last = Mirrors.promote(session.client(), acceptsIncomplete, report.progress());
+            last = Mirrors.promote(session.client(), target.timeout(), acceptsIncomplete, report.progress());
         }
         MirrorView view = MirrorView.of(last, Long.MAX_VALUE);
         Progress.Counts counts = report.progress().counts();

@@ -71,6 +71,12 @@ final class MirrorRunCommand implements Runnable {
     @Nullable
     Integer factor;
 
+    @Option(
+            names = "--timeout",
+            paramLabel = "S",
+            description = "How long to wait for each cluster at the start. Default: 15 s.")
+    double timeoutSeconds = 15;
+
     @Mixin
     Pacing pacing;
 
@@ -85,11 +91,13 @@ final class MirrorRunCommand implements Runnable {
         Usage.require(
                 factor == null || (factor >= 1 && factor <= Limits.MAX_FACTOR),
                 "the factor must be from 1 to " + Limits.MAX_FACTOR);
-        try (Session source = of("source", Target.of(fromDir, from, fromTls, fromToken)::connect);
-                Session standby = of("standby", Target.of(toDir, to, toTls, toToken)::connect);
+        Target sourceTarget = Target.of(fromDir, from, fromTls, fromToken, timeoutSeconds);
+        try (Session source = of("source", sourceTarget::connect);
+                Session standby = of("standby", Target.of(toDir, to, toTls, toToken, timeoutSeconds)::connect);
                 Pacer pacer = of("source", () -> pacing.pacerFor(source.client()));
                 Log log = new Log(output)) {
-            var options = new Mirror.Options(prefix, factor == null ? 0 : factor);
+            var options = new Mirror.Options(
+                    prefix, factor == null ? 0 : factor, sourceTarget.timeout().toMillis());
             Mirrors.run(source.client(), standby.client(), pacer, options, log);
         }
     }

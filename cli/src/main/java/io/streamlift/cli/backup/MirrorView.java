@@ -21,6 +21,8 @@ record MirrorView(
     /** A mirror reports twice a second. */
     private static final long SILENT_MILLIS = 10_000;
 
+    private static final String STOPPED = "The mirror is NOT RUNNING, or cannot reach this cluster. ";
+
     record Problem(String stream, String reason) {}
 
     static MirrorView of(MirrorReport report, long ageMillis) {
@@ -41,16 +43,13 @@ record MirrorView(
         lines.add(
                 switch (phase) {
                     case "copying" ->
-                        "The mirror is copying all streams"
-                                + (copiedThrough == null ? "." : ", and has reached " + copiedThrough + ".");
-                    case "following" -> "The mirror follows its source. " + lags("is");
+                        (running ? "The mirror is copying all streams" : STOPPED + "It has not copied all streams")
+                                + (copiedThrough == null ? "." : ", and has got as far as " + copiedThrough + ".");
+                    case "following" -> (running ? "The mirror follows its source. " : STOPPED) + lags("is");
                     case "promoting" ->
                         "A promotion has begun. If it is not running, run `streamlift mirror promote` again.";
                     default -> "This cluster has been promoted. " + lags("was then");
                 });
-        if (!running && !phase.startsWith("promot")) {
-            lines.add("It is NOT RUNNING, or cannot reach this cluster.");
-        }
         lines.addAll(problemLines());
         return String.join("\n", lines);
     }

@@ -2,6 +2,7 @@ package io.streamlift.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.backup.Listing;
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.SavedStream;
@@ -15,7 +16,6 @@ import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
@@ -67,7 +67,7 @@ final class OfflineBackup {
         Workers.run(SEGMENTS_AT_ONCE, workers -> {
             Stream.iterate(next(), Optional::isPresent, _ -> next())
                     .map(Optional::orElseThrow)
-                    .filter(found -> !FeedSetting.isMadeByAFeed(found.stream()))
+                    .filter(found -> Listing.isOfApplications(found.stream()))
                     .gather(Gatherers.windowFixed(STREAMS_IN_SEGMENT))
                     .forEach(streams -> {
                         int number = segments.getAndIncrement();

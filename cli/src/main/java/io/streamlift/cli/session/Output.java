@@ -37,6 +37,10 @@ public final class Output {
 
     private boolean progressShown;
 
+    public boolean isJson() {
+        return json;
+    }
+
     public void print(Object value, String text) {
         PrintWriter out = command.commandLine().getOut();
         out.println(json ? Json.MAPPER.writeValueAsString(value) : (progressShown ? CLEAR_LINE : "") + text);

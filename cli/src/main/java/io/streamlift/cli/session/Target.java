@@ -42,10 +42,15 @@ public final class Target {
 
     /** For a command that names two clusters. It takes nothing from the environment, which may hold the other's token. */
     public static Target of(
-            @Nullable Path dir, @Nullable List<String> seeds, @Nullable Path tls, @Nullable Path tokenFile) {
+            @Nullable Path dir,
+            @Nullable List<String> seeds,
+            @Nullable Path tls,
+            @Nullable Path tokenFile,
+            double timeoutSeconds) {
         Target target = new Target();
         target.dir = dir;
         target.seeds = seeds;
+        target.timeoutSeconds = timeoutSeconds;
         target.security = new ClientSecurity();
         target.security.tls = tls;
         target.security.tokenFile = tokenFile;

@@ -34,6 +34,9 @@ import picocli.CommandLine.Parameters;
 final class ConfirmResetCommand implements Callable<Integer> {
     private static final int PAGE_STREAMS = 64;
 
+    /** A restore or a promotion may leave millions. JSON has them all. */
+    private static final int MAX_NAMED = 100;
+
     @Parameters(paramLabel = "STREAM", arity = "0..1")
     @Nullable
     String name;
@@ -57,6 +60,9 @@ final class ConfirmResetCommand implements Callable<Integer> {
 
     @Mixin
     Output output;
+
+    private long unnamed;
+    private long named;
 
     /** The note says why it is not confirmed, or what was given up, or is empty. */
     record Confirmation(String stream, boolean confirmed, String note) {}
@@ -86,6 +92,9 @@ final class ConfirmResetCommand implements Callable<Integer> {
             complete &= confirmPage(session, page.streams());
             after = page.resumeAfter();
         } while (after != null);
+        if (unnamed > 0) {
+            output.print(unnamed, unnamed + " more streams take tails from any position again");
+        }
         return complete;
     }
 
@@ -97,6 +106,10 @@ final class ConfirmResetCommand implements Callable<Integer> {
                     .toList();
             for (CompletableFuture<Confirmation> each : begun) {
                 Confirmation result = each.join();
+                if (result.confirmed() && result.note().isEmpty() && !output.isJson() && ++named > MAX_NAMED) {
+                    unnamed++;
+                    continue;
+                }
                 output.print(
                         result,
                         result.stream()

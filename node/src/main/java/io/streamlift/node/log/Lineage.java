@@ -77,7 +77,8 @@ public final class Lineage {
         if (recovery.isRestore()) {
             // A recovery that came after the backup may have changed any of its events.
             ForcedRecovery saved = recovery.earlier();
-            return seenInEpoch > (saved == null ? 1 : saved.epoch()) ? 0 : recovery.source();
+            long cut = recovery.isStandby() ? ForcedRecovery.NO_CUT : recovery.source();
+            return seenInEpoch > (saved == null ? 1 : saved.epoch()) ? 0 : cut;
         }
         return recovery.cut() != ForcedRecovery.NO_CUT && recovery.end().isKnown()
                 ? recovery.cut()

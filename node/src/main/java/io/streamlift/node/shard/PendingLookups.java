@@ -214,7 +214,9 @@ final class PendingLookups {
     private void answerAbsent(Call call, Question question) {
         Request.Routed request = call.request();
         if (createsStream(request) && (request.insist() || isHome(request.stream())) && question == Question.CREATE) {
-            call.fail(ErrorCode.REFUSED, "the cluster has fewer nodes than the default factor");
+            call.fail(
+                    ErrorCode.REFUSED,
+                    "the stream cannot be created: this cluster is a mirror's standby, or has fewer nodes than the default factor");
         } else if (call instanceof Subscription tail
                 && !createsStream(request)
                 && (request.insist() || isHome(request.stream()))) {

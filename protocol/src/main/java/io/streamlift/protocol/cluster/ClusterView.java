@@ -66,6 +66,11 @@ public record ClusterView(
         return node != null && node.state() == NodeInfo.State.RETIRED;
     }
 
+    public boolean isUp(int id) {
+        NodeInfo node = node(id);
+        return node != null && node.state() == NodeInfo.State.UP;
+    }
+
     public NodeList slotOf(StreamName stream) {
         return slots.get(stream.slot());
     }

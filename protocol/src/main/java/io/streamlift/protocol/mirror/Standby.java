@@ -6,8 +6,8 @@ import java.util.Arrays;
 /** The streams that a mirror keeps for itself on its standby. They are never mirrored, announced, backed up or exported, and only the cluster's admin may change them. */
 public final class Standby {
     /**
-     * It has no events. While its record {@linkplain io.streamlift.protocol.cluster.ForcedRecovery#isStandby is a standby's}, so is that of
-     * every stream that the registry creates. Afterwards the registry creates no such stream.
+     * It has no events. While its record {@linkplain io.streamlift.protocol.cluster.ForcedRecovery#isStandby is a standby's}, the registry
+     * creates only streams with such records, for a mirror. Afterwards it creates no such stream.
      */
     public static final StreamName MARK = StreamName.of("$mirror/standby");
 

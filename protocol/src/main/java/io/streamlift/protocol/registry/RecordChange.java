@@ -29,7 +29,7 @@ public sealed interface RecordChange {
     /**
      * Creates the stream if it does not exist, at the default factor and with the default limits of its prefix, with the sender first in its quorum. If the sender
      * is draining, it is as if the slot's home had created it first. If the cluster has fewer nodes than the factor,
-     * nothing is created.
+     * or is a mirror's standby, nothing is created.
      */
     record Create(StreamName stream) implements RecordChange {}
 

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A mirror between two clusters of real processes. The simulator's {@code MirrorStormTest} has far more faults, and checks each moment. */
 class MirrorClustersTest {
     private static final long SEED = Long.getLong("seed", 1);
+    private static final String RUN = "mirror run --timeout " + TestCluster.PATIENCE.toSeconds();
     private static final int STREAMS = 12;
     private static final int CUTS = 8;
     private static final int CHANGES_IN_EACH_CUT = 12;
@@ -83,7 +84,7 @@ class MirrorClustersTest {
             TestCluster source = main.cluster;
             TestCluster standby = other.cluster;
             Token application = main.token(new Grant(Right.APPEND, "chat/"));
-            String run = "mirror run --from-dir " + main.local.dir() + " --to-dir " + other.local.dir();
+            String run = RUN + " --from-dir " + main.local.dir() + " --to-dir " + other.local.dir();
             source.appendToEach(List.of("chat/1", "chat/2"));
             refuseWrongUse(main, other, run, dir);
 
@@ -114,6 +115,9 @@ class MirrorClustersTest {
                                 .append("chat/1", TestCluster.oneEvent())
                                 .join())
                         .isNotInstanceOf(AppendResult.Appended.class);
+
+                standby.cli("export " + dir.resolve("export")).succeeded();
+                assertThat(dir.resolve("export")).content().contains("chat/1").doesNotContain("$mirror");
 
                 signal("STOP", mirror);
                 TestCluster.eventually("the mirror stands still", () -> isStopped(mirror));
@@ -157,11 +161,11 @@ class MirrorClustersTest {
         Path reader = Files.writeString(
                 dir.resolve("reader"),
                 main.token(new Grant(Right.READ, "chat/")).text());
-        String asReader = "mirror run --unpaced --to-dir " + other.local.dir() + " --from "
+        String asReader = RUN + " --unpaced --to-dir " + other.local.dir() + " --from "
                 + main.node().address() + " --from-tls " + main.certs("ca.pem") + " --from-token-file " + reader;
         Cli.run(run).failedSaying("feed is off");
         main.cluster.cli("feed enable --partitions 2").succeeded();
-        Cli.run("mirror run --from-dir " + main.local.dir() + " --to-dir " + main.local.dir())
+        Cli.run(RUN + " --from-dir " + main.local.dir() + " --to-dir " + main.local.dir())
                 .failedSaying("the same cluster");
         Cli.run(asReader).failedSaying("no read right on the whole cluster");
         Cli.run(asReader + " --prefix chat/").failedSaying("no read right on '$feed/");
@@ -231,7 +235,12 @@ class MirrorClustersTest {
             toSource = source.connect();
             toStandby = standby.connect();
             ended = CompletableFuture.runAsync(
-                    () -> Mirrors.run(toSource, toStandby, pacer, new Mirror.Options("", 0), this),
+                    () -> Mirrors.run(
+                            toSource,
+                            toStandby,
+                            pacer,
+                            new Mirror.Options("", 0, TestCluster.PATIENCE.toMillis()),
+                            this),
                     Thread::startVirtualThread);
             CompletableFuture.anyOf(stop, ended).join();
         }

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A process with a client of each cluster, which runs the real mirror or a real promotion. Its calls may fail, be repeated or be held up. */
 final class MirrorProcess {
+    private static final long TIMEOUT_MILLIS = 5_000;
+
     private final TwoClusters clusters;
     private final Dice dice;
     private final SimClient toSource;
@@ -45,14 +47,15 @@ final class MirrorProcess {
                         linkOf(toStandby),
                         driver,
                         clusters::wallMillis,
-                        new Mirror.Options(prefix, 0),
+                        new Mirror.Options(prefix, 0, TIMEOUT_MILLIS),
                         _ -> {}))
                 .thenCompose(Mirror::ended);
     }
 
     /** Says whether it has opened every stream. */
     CompletableFuture<Boolean> promote(boolean acceptsIncomplete) {
-        var promotion = new Promotion(linkOf(toStandby), new SplittableRandom(dice.anyLong()), clusters::wallMillis);
+        var promotion = new Promotion(
+                linkOf(toStandby), TIMEOUT_MILLIS, new SplittableRandom(dice.anyLong()), clusters::wallMillis);
         List<StreamName> failed = new ArrayList<>();
         var listener = new Promotion.Listener() {
             @Override

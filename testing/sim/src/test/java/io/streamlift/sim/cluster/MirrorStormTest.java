@@ -286,10 +286,7 @@ class MirrorStormTest {
         private Map<StreamName, List<String>> contents(SimulatedCluster cluster) {
             Map<StreamName, List<String>> all = new TreeMap<>();
             for (MirroredStream stream : List.copyOf(streams)) {
-                // An application may have had the standby create one that the source has yet to.
-                if (clusters.source.stream(stream.name).record().exists()) {
-                    all.put(stream.name, TwoClusters.contentsOf(cluster, stream.name));
-                }
+                all.put(stream.name, TwoClusters.contentsOf(cluster, stream.name));
             }
             return all;
         }

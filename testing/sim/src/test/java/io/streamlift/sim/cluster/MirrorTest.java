@@ -235,6 +235,27 @@ class MirrorTest {
     }
 
     @Test
+    void aStreamThatAnApplicationNamesOnTheStandbyFirstStillGetsTheFactorOfItsSource() {
+        TwoClusters clusters = new TwoClusters(10, ofHours(1));
+        clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        StreamName name = StreamName.of("early");
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        Response appended = clusters.standby.await(TwoClusters.call(
+                clusters.standby,
+                (core, to) -> core.append(name, Request.ANY_POSITION, EventBlock.of(List.of(EVENT)), 500, to)));
+        CompletableFuture<Response> subscribed = TwoClusters.call(
+                clusters.standby, (core, to) -> core.subscribe(name, 0, true, 1 << 20, TwoClusters.PATIENT_MILLIS, to));
+        clusters.world.runFor(ofSeconds(2));
+
+        clusters.source.stream(name).appendAndAwaitAck("first");
+
+        assertThat(appended.toString()).contains("REFUSED", "standby");
+        assertThat(clusters.standby.await(subscribed)).isInstanceOf(Response.Subscribed.class);
+        assertThat(clusters.standby.stream(name).record().factor()).isEqualTo(3);
+    }
+
+    @Test
     void aPromotionInTheMiddleOfAGapShowsNoStandInAndLeavesNoLimit() {
         TwoClusters clusters = new TwoClusters(8, ofHours(1));
         MirroredStream stream = new MirroredStream(clusters, "gap", clusters.world.forkDice());
