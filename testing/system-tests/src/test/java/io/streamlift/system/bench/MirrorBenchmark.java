@@ -117,7 +117,7 @@ public final class MirrorBenchmark {
         }
         long begunNanos = System.nanoTime();
         check(command("mirror", "promote", "--connect", to).waitFor() == 0, "the standby is promoted");
-        print("promoted in %.1f s; %d appends failed", secondsSince(begunNanos), failed.get());
+        print("promoted in %.1f s; %d appends failed in all", secondsSince(begunNanos), failed.get());
     }
 
     private void load() {
@@ -175,6 +175,7 @@ public final class MirrorBenchmark {
 
     /** It waits for every event that was due in the phase, so that the slowest count. */
     private void measure(String name, int seconds, boolean hasLag) throws Exception {
+        long failedBefore = failed.get();
         long[] before = machineTicks();
         Phase measured = new Phase();
         phase = measured;
@@ -187,7 +188,7 @@ public final class MirrorBenchmark {
         double total = after[0] - before[0];
         synchronized (measured) {
             print(
-                    "%s: %s append ms %s; load's lag ms %s; stolen %.1f%%; busy cores %.1f",
+                    "%s: %s append ms %s; load's lag ms %s; stolen %.1f%%; busy cores %.1f; %d failed",
                     name,
                     hasLag
                             ? "LAG ms " + quantiles(measured.lags) + " of " + measured.arrived + "/" + measured.watched
@@ -196,7 +197,7 @@ public final class MirrorBenchmark {
                     quantiles(measured.appends),
                     quantiles(measured.late),
                     100 * (after[2] - before[2]) / total,
-                    (after[1] - before[1]) / 100.0 / seconds);
+                    (after[1] - before[1]) / 100.0 / seconds, failed.get() - failedBefore);
         }
     }
 
