@@ -168,6 +168,7 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Old copies that were vouched for overwrote a newer member that had been out of reach](vouched-copies-overwrite-a-running-member.md)
 - [A slow flush could hide that the registry was old](slow-flush-hides-an-old-registry.md)
 - [The registry stopped with two of three members up](registry-stops-with-two-of-three-up.md)
+- [One lost answer could keep a new registry leader from ever serving](lost-answer-stops-the-registry.md)
 - [A floor that was left behind proved an old copy of a registry member](stale-floor-proves-an-old-copy.md)
 - [Streams that served were counted as waiting](serving-stream-counted-as-waiting.md)
 - [Vouching for a registry member could overwrite the newest copy](vouching-overwrote-the-newest-copy.md)
@@ -517,3 +518,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A slow leader that no member relieved](slow-leader-that-nobody-relieves.md)
 - [Sending the view to 5,000 nodes kept them down](views-for-5000-nodes.md)
 - [Moves that could not advance filled a node's places](stuck-moves-fill-their-places.md)
+- [Two nodes stayed apart on a sound network](link-that-never-opened.md)

@@ -50,6 +50,11 @@ record LoopHost(
     }
 
     @Override
+    public void redial(int peer) {
+        peers.redial(peer);
+    }
+
+    @Override
     public long backlogBytes(int peer) {
         return peers.backlogBytes(peer);
     }
@@ -62,6 +67,11 @@ record LoopHost(
     @Override
     public long historyBacklogBytes(int peer) {
         return history.backlogBytes(peer);
+    }
+
+    @Override
+    public void favourAppends(boolean favour) {
+        loop.setShortOfTime(favour);
     }
 
     @Override

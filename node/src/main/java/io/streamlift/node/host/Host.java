@@ -33,6 +33,9 @@ public interface Host extends Executor {
     /** Bytes given to {@link #send} for that peer that have not left this machine. */
     long backlogBytes(int peer);
 
+    /** Breaks the connection that {@link #send} uses for that peer, so that the next frame opens another. */
+    void redial(int peer);
+
     /**
      * As {@link #send}, for a frame of about that size, on a second connection whose bytes no loop handles. Its frames keep their order,
      * but not with those of the first. Nobody is told when it breaks.
@@ -59,6 +62,9 @@ public interface Host extends Executor {
     default boolean allowsDemotion() {
         return true;
     }
+
+    /** Is told at every tick whether a wave takes time that the shard's appends need. Deliveries may then wait for milliseconds. */
+    default void favourAppends(boolean favour) {}
 
     /** Is told just before a copy's events are deleted. The simulator then checks that other disks can read them. */
     default void freeing(StreamName stream) {}

@@ -70,8 +70,18 @@ record FaultyHost(Host host, FaultSwitch faults) implements Host {
     }
 
     @Override
+    public void redial(int peer) {
+        host.redial(peer);
+    }
+
+    @Override
     public long backlogBytes(int peer) {
         return host.backlogBytes(peer);
+    }
+
+    @Override
+    public void favourAppends(boolean favour) {
+        host.favourAppends(favour);
     }
 
     @Override
