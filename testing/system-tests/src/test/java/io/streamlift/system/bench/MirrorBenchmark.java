@@ -197,7 +197,8 @@ public final class MirrorBenchmark {
                     quantiles(measured.appends),
                     quantiles(measured.late),
                     100 * (after[2] - before[2]) / total,
-                    (after[1] - before[1]) / 100.0 / seconds, failed.get() - failedBefore);
+                    (after[1] - before[1]) / 100.0 / seconds,
+                    failed.get() - failedBefore);
         }
     }
 
