@@ -64,13 +64,31 @@ The feed's own lag is as of a checkpoint, and is read at the source, which is th
 | No sweep ran for minutes after a cut. | A scenario, and the check of the promises | The pause was nine times the last sweep's duration, which an outage stretches. It now goes by the streams that were listed and checked. |
 | A stream stayed at factor 1 though its source had 3. | Following the manual | A refused append had created it first, at the standby's default factor. The registry now creates nothing for an application there. |
 | An export of a standby had the hashes of the source's tokens. | Following the manual | It has its own listing. One test of a name now serves backups, salvages, exports and the mirror. |
+| `mirror status` failed on a crowded machine. | `MirrorClustersTest`, once | It gave each call the running mirror's three seconds, and not its `--timeout`. |
 | The lag was up to seconds too low. | Seeds 79 and 82 | A report's age counted from when it was stored, so the delay of that write was lost. It now carries the writer's time too. |
 
 ## Measurements
+
+`bin/time-mirror` ran two clusters of three nodes at factor 3, the mirror and the load on one virtual machine with one disk. The load was 20,000 appends a second of 256 bytes, on 100,000 streams by Zipf 0.8. An event's lag runs from when its append was due until a subscription on the standby has it, on one stream in twenty, over 30 s. No distance was added between the clusters. Other work kept 29 to 31 of the machine's 32 cores busy, and 0.2% or less was stolen. There were only these two runs.
+
+| | on 10 shared cores | on 22 shared cores |
+|---|---|---|
+| Lag: p50, p99 and most, ms | 436, 907, 1,138 | 324, 548, 662 |
+| The load's own lag at p99, ms | 3.9 | 9.7, which is too much for the run to count |
+| The source's append p99 before the mirror and with it, ms | 51 and 150 | 34 and 36 |
+| The most lag when the mirror was killed and started again at once, s | 8.2 | 7.5 |
+| The first copy under that load, s | 191 | 81 |
+| The promotion, with the command's start, s | 10.9 | 6.2 |
+| Appends that failed at the source | 54,950 | 0 |
+
+The first run did not count failures by phase. Every watched append of its two phases with a mirror arrived, so the failures were earlier or between them, and their cause was not found. Both clusters shared those ten cores, so its append latency does not show what a mirror costs a source on its own machines. That was not measured.
+
+Most of the lag is the feed's quarter second. The first copy is slow under load because it is paced as a backup is, and a short stream is charged three requests. At 9,000 to 16,000 streams a second, promoting 38 million would take 40 to 70 minutes. That is only an extrapolation from three nodes.
 
 ## What remains
 
 - A stream that was recovered below the standby's end stays diverged, since no request takes events off a stream's end.
 - The standby expires events by its own clock. If an age limit is lifted while the clusters are apart, it loses events that the source keeps. Expiring only on the source's word would cost a change of the registry each time, and would keep events beyond their limit during a cut.
 - A forced recovery on the standby ends that stream's mirroring, since its record can then remember no restore.
-- Waves are not mirrored.
+- Waves are not mirrored, and neither is the progress of the feed's groups.
+- A promotion opens streams in the order of their names, and not the busy ones first.
