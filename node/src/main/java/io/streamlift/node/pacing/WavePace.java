@@ -18,7 +18,9 @@ final class WavePace {
     private static final long BUSY_MILLIS = 15_000;
 
     private static final long LEAST_BUSY_MILLIS = 4_000;
-    private static final double MOST_BUSY_RATE = 64 << 20;
+
+    /** Their loops are the busiest already. A wave did most of its harm while they sent more than this. */
+    private static final double MOST_BUSY_RATE = 48 << 20;
 
     /** In a wave's first seconds its code is cold on every node, and streams are still being counted and surveyed. */
     private static final double EASING_MILLIS = 8_000;
