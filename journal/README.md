@@ -113,6 +113,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The first minutes: the demo and the archives](first-minutes.md)
 - [A failover at the peak had become slower](failover-at-the-peak.md)
 - [A newcomer's first hour, and a shorter manual](newcomer.md)
+- [A manual for a stranger](manual-for-a-stranger.md)
 - [The Kubernetes manifests](kubernetes.md)
 - [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
