@@ -8,7 +8,7 @@ from waits import Circumstances, is_forced
 PROMPT = 3.0    # seconds that stand for "about a second at worst" (21, 28, 29, 44, 45)
 SLACK = 0.3     # added to each documented time, for the clients' own scheduling
 PLACE_IS_GONE = "nobody can tell whether"  # in the message of an "unknown" that no retry will change
-ALSO_JUDGES = {"api": 57, "set": 104, "batch": 164}  # an entry with such a field came over gRPC, from a set of tails, or in a batch
+ALSO_JUDGES = {"api": 57, "set": 104, "batch": 164, "typescript": 168}  # an entry with such a field came over gRPC, from a set of tails, in a batch, or through that client
 SIGNS_OF_LOSS = (1, 11, 14, 15, 16, 25, 26, 43)
 INFINITE = float("inf")
 FAILED = {"refused", "unknown", "deleted", "lost"}
@@ -577,7 +577,7 @@ class Stream:
                 return 0
             return sum(d["t"] == "change" and d["t0"] < e["t1"] and (d["r"] != "ok" or d["t1"] > sent[m]["t0"]) for d in self.limits)
         for e in answers:
-            m, promises = e.get("got", e.get("m")), (87, 90) if e["t"] == "saved" else (134, 25)
+            m, promises = e.get("got", e.get("m")), (134, 25) if e["t"] != "saved" else (169,) if e["via"] == "standby" else (87, 90)
             if "amount" not in e or e["r"] == "conflict":
                 self.hold(promises, e["rev"] + 1 >= revisions.before(e["t0"]) or (e["rev"] < 0 and doomed < e["t1"]), "metadata was shown from before a set that was known", e)
             if e["r"] == "ok" and e["rev"] >= 0:
@@ -594,7 +594,7 @@ class Stream:
     def check_copies(self):
         """A stream as a restored backup or an export has it. Its times are those of the command that saved it."""
         for e in self.copies:
-            promises, known, events = {"backup": (87, 88, 90), "export": (95,), "salvage": (93,)}[e["via"]], self.length.before(e["t0"]), e.get("ev", []) + e.get("unconfirmed", [])
+            promises, known, events = {"backup": (87, 88, 90), "export": (95,), "salvage": (93,), "standby": (169,)}[e["via"]], self.length.before(e["t0"]), e.get("ev", []) + e.get("unconfirmed", [])
             if e["r"] != "ok":
                 continue
             over = min((d["t1"] for d in self.for_good if d["r"] == "ok"), default=INFINITE)
