@@ -160,6 +160,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Full size, to the end](full-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [A wave on 1,000 nodes](a-thousand-nodes.md)
+- [The main job of 0.4.0 on separate machines](last-run-on-machines.md)
 
 ## Past runs
 

@@ -39,7 +39,7 @@ The table is now kept until one of its own nodes comes or goes, and avoiding a n
 **2. The last streams were those of one machine**, which lost 63% of its time, so that each of its nodes had under a tenth of a core. They kept losing their links, and moved about ten streams a second between them.
 
 **3. Pings are a load that does not end.** Repair and the passing over of slow nodes gave every node four times its peers, and a node pings each of them about six times a second. On a machine of its own that is 3% of the packets of Hearthline's load. Here it came to 700,000 frames a second through tunnels, and the machines stayed 92% busy after the load had ended.
-Each node then lost three peers a second. The streams that stopped, as far as the runners named them, needed a member on a machine that was also losing half its time, or on one of a few others whose nodes were failing hundreds of elections. We did not trace a single stream to the end.
+Each node then lost three peers a second. The streams that stopped, as far as the runners named them, needed a member on a machine that was also losing half its time, or on one of a few others whose nodes were failing hundreds of elections. We did not trace a single stream to the end. Peers at rest are [now pinged less often](few-peers.md) once there are many, which has run only in the simulator.
 
 ## Wrong guesses
 
