@@ -64,7 +64,8 @@ public final class ClientCore {
             long timeoutMillis,
             Consumer<Response> to) {
         long now = transport.nowMillis();
-        AppendCall call = new AppendCall(stream, expected, events, importMillis, births, deadline(now, timeoutMillis), to);
+        AppendCall call =
+                new AppendCall(stream, expected, events, importMillis, births, deadline(now, timeoutMillis), to);
         call.patient = patient;
         call.user = user;
         call.consent = consent;

@@ -63,6 +63,8 @@ final class Incidents {
                     || nowMillis < foundMillis.getOrDefault(node, Long.MIN_VALUE) + OUTAGE_MILLIS;
             return isOwn ? Excuse.OUTAGE : Excuse.FAILOVER;
         }
-        return node != slowedNode && nowMillis < slowedMillis + SLOWDOWN_MILLIS && !surge.isUnderWay() ? Excuse.SLOWDOWN : Excuse.NONE;
+        return node != slowedNode && nowMillis < slowedMillis + SLOWDOWN_MILLIS && !surge.isUnderWay()
+                ? Excuse.SLOWDOWN
+                : Excuse.NONE;
     }
 }

@@ -26,7 +26,8 @@ final class Surge {
         appends = 0;
         loadedMillis = elapsedMillis + (recentPerMilli < LEAST_PER_MILLI ? 0 : loadedMillis);
         recentPerMilli += (perMilli - recentPerMilli) * Math.min(1, elapsedMillis / RECENT_MILLIS);
-        usualPerMilli += (perMilli - usualPerMilli) * Math.min(1, elapsedMillis / Math.min(USUAL_MILLIS, (double) loadedMillis));
+        usualPerMilli +=
+                (perMilli - usualPerMilli) * Math.min(1, elapsedMillis / Math.min(USUAL_MILLIS, (double) loadedMillis));
     }
 
     boolean isUnderWay() {
