@@ -19,6 +19,15 @@ A node outside that set which is given one of the dead node's streams fences it 
 
 A loop closes a link that it has not used for 15 to 30 s, after a last frame that tells the other end not to take it for down. It keeps 16 open however idle they are, so that a quiet stream's append pays for no handshake.
 
+## Peers at rest
+
+Repair scatters streams, so peers grow all the same. Among 1,000 real nodes with a quarter of a core each, the loss of 34 took a node from 25 peers to about 110. An idle node then sent 700 frames a second, which alone saturated the machines.
+
+Peers that a node pings only because the registry names them now share the pings of 24, and each gets one a second at least. Nothing changes up to 24 such peers. A ping that goes unanswered is repeated at the usual pace, and any dealing with a peer restores that pace.
+So a cut between idle members shows up to 0.85 s later, and a failover on demand is as quick as from a loop that was not pinging at all.
+
+In `RestingPeersTest` a node with 80 such peers sends 722 frames a second, where it sent 1,081. Over 500 of those are answers to peers that have few of their own, which would not be so in that cluster. **It was not run at that size.** Peers that are down, and members of streams that have tails, are pinged as before.
+
 ## What the test found
 
 `ClusterSizeTest` failed at first with 999 peers on one node, at rest. A node reads the timers of the next four ids, and one that has just joined is the last, so all had turned to nodes 1 to 4. Nodes now ask the nearest ids.

@@ -21,4 +21,4 @@ The new birth is written as ordinary marks, which the journal already keeps in o
 
 **What is left.** The holdup is not made good if the sender is never heard from afterwards, if the replica crashes first, or if those are the first frames that it ever had from that peer. A link that is always long delays every event by its length, which no two timers can measure.
 
-**Tests.** `HeldUpEventsTest` holds events up by cuts, by pauses and in a copy, and requires each to go within a second and none early. Its cases of a real holdup fail without the rule. `LateArrivalsTest` has the wrong timers.
+**Tests.** `HeldUpEventsTest` holds events up by cuts, by pauses and in a copy, and requires each to go within a second and none early. Its cases of a real holdup fail without the rule. `LateArrivalsTest` has the wrong timers. `RandomHoldupsTest` draws holdups and steps of clocks, and passed 60 seeds.

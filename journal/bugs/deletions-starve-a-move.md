@@ -15,5 +15,8 @@ A plan that is refused only because the retention has changed is made again at o
 **Cost.** A second change of retention during one long copy is refused until the copy is done, or has run twice as long as the attempt before. That can be hours. Appends and reads are not affected.
 The shelter is kept in the leader's memory for a minute, so after a failover it has to grow again.
 
+**Found later.** A copy of 4 s took 25 s on a loaded cluster. Each attempt that a change ended also counted as a setback, and the stream rested for up to 8 s before the next. It no longer rests for that reason.
+In the simulator, with a registry that is 0, 30 and 100 ms slow, the wave had taken 10.5, 17 and 29 s. It now takes 14, 14 and 16. The first is worse because an attempt that had just fitted its shelter now just misses it.
+
 **What was considered.** A change could keep the plan. But a sync node relies on every plan following an epoch that left it out, a lone owner relies on that to distrust a plan from before a crash, and staged history dies with its ballot.
 Changes that have a condition, which include every deletion over gRPC, would still end the move, since they need the joint ballot for themselves.

@@ -34,6 +34,14 @@ final class FailureDetector {
     /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
     private static final double ANSWER_DECAY = 0.9;
 
+    /**
+     * Repair scatters a node's streams over many peers, and pinging a hundred can take all of a small machine. Those that it has no dealings
+     * with therefore share the pings of this many. A ping that goes unanswered is repeated as soon as any other.
+     */
+    private static final int RESTING_PEERS_AT_FULL_PACE = 24;
+
+    private static final long LONGEST_REST_MILLIS = 1_000;
+
     private final PeerTable table;
     private final PeerOutbox outbox;
     private final Membership membership;
@@ -42,6 +50,7 @@ final class FailureDetector {
     private final int shard;
     private long timeQuestion;
     private long returns;
+    private long restMillis = PING_MILLIS;
 
     FailureDetector(PeerTable table, PeerOutbox outbox, Membership membership, Turn turn, Stats stats, int shard) {
         this.table = table;
@@ -72,11 +81,16 @@ final class FailureDetector {
 
     void tick(long elapsedMillis) {
         table.awakeMillis += elapsedMillis;
+        int resting = 0;
         for (Peer peer : table.all()) {
             if (membership.view().isRetired(peer.id)) {
                 lose(peer);
             } else if (peer.down || table.awakeMillis < peer.watchedUntil) {
-                ping(peer);
+                ping(peer, PING_MILLIS);
+                listen(peer, elapsedMillis);
+            } else if (table.awakeMillis < peer.soughtUntil) {
+                resting++;
+                ping(peer, peer.unansweredSince < 0 ? restMillis : PING_MILLIS);
                 listen(peer, elapsedMillis);
             } else {
                 peer.unansweredSince = -1;
@@ -84,6 +98,7 @@ final class FailureDetector {
                 peer.stalls.unwatched();
             }
         }
+        restMillis = Math.clamp(PING_MILLIS * resting / RESTING_PEERS_AT_FULL_PACE, PING_MILLIS, LONGEST_REST_MILLIS);
     }
 
     /** Any frame of the peer's has arrived. */
@@ -177,14 +192,14 @@ final class FailureDetector {
         return peer.wasBusy && peer.unansweredSince < 0 && table.awakeMillis - peer.frameAt >= QUIET_BEFORE_PING_MILLIS;
     }
 
-    private void ping(Peer peer) {
+    private void ping(Peer peer, long gapMillis) {
         if (peer.down || owedMillis(peer) >= Stalls.LEAST_MILLIS) {
             peer.stalls.stalled(table.awakeMillis);
         }
         if (owedMillis(peer) >= DOWN_AFTER_MILLIS) {
             lose(peer);
         }
-        if (table.awakeMillis - peer.pingedAt >= PING_MILLIS || hasFallenQuiet(peer)) {
+        if (table.awakeMillis - peer.pingedAt >= gapMillis || hasFallenQuiet(peer)) {
             peer.pingedAt = table.awakeMillis;
             peer.wasBusy = false;
             if (peer.unansweredSince < 0) {

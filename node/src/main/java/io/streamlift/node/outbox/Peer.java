@@ -33,6 +33,9 @@ final class Peer implements PacketLossDetector.Link {
     final Patience patience = new Patience(FailureDetector.SILENT_AFTER_MILLIS);
     long watchedUntil;
 
+    /** The same, where only the registry has asked for it. The peer then rests, unless it is down. */
+    long soughtUntil;
+
     /** When its last frame came, and its last pong. */
     long frameAt;
 

@@ -49,7 +49,7 @@ public final class PeerFencing {
     /** Takes the registry's list of the nodes that concern this one, and keeps them watched. No other is fenced. */
     public void lookFor(NodeList peers) {
         sought = peers;
-        peers.stream().filter(peer -> home.membership.view().node(peer) != null).forEach(home.peers::watch);
+        peers.stream().filter(peer -> home.membership.view().node(peer) != null).forEach(home.peers::lookOutFor);
     }
 
     public void tick() {

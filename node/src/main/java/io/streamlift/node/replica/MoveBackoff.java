@@ -21,6 +21,8 @@ public final class MoveBackoff {
     /** Long enough for the move of a short stream, and short enough for a client to retry unnoticed. */
     private static final long MIN_SHELTER_MILLIS = 1_000;
 
+    private static final String RETENTION_CHANGED = "its retention was changed";
+
     private record Setback(int count, int epoch, long atMillis, String reason, long shelterMillis) {}
 
     private final Turn turn;
@@ -38,7 +40,7 @@ public final class MoveBackoff {
 
     /** Notes that a change of retention ends the move of this epoch. The next is sheltered for twice as long as this one ran. */
     public void noteRetentionChange(StreamName stream, int planEpoch, long ranMillis) {
-        note(stream, planEpoch, "its retention was changed", Math.max(MIN_SHELTER_MILLIS, 2 * ranMillis));
+        note(stream, planEpoch, RETENTION_CHANGED, Math.max(MIN_SHELTER_MILLIS, 2 * ranMillis));
     }
 
     /** For how long the stream's next move is to go before changes of retention. */
@@ -67,11 +69,12 @@ public final class MoveBackoff {
         return last == null ? 0 : last.count();
     }
 
-    /** One setback may be chance, and costs no rest. After that, each doubles it. */
+    /** One setback may be chance, and costs no rest. After that, each doubles it. A change of retention is no fault that a rest would outlast. */
     public boolean isResting(StreamName stream) {
         Setback last = streams.get(stream);
         return last != null
                 && last.count() > 1
+                && !last.reason().equals(RETENTION_CHANGED)
                 && turn.nowMillis() - last.atMillis()
                         < Math.min(MAX_REST_MILLIS, FIRST_REST_MILLIS << Math.min(last.count() - 2, 16));
     }

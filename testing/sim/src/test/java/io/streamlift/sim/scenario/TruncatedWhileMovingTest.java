@@ -36,6 +36,21 @@ class TruncatedWhileMovingTest {
         assertThat(stream.retainAndAwait(truncation()).firstPosition()).isEqualTo(first);
     }
 
+    /** The attempts double in length, and that is all the time that is lost. */
+    @Test
+    void itsMoveDoesNotRestBetweenAttempts() {
+        fill();
+        cluster.registry().slowBy(ofMillis(100));
+
+        cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3).withCap(2 << 20));
+        for (int turn = 0; turn < 60; turn++) {
+            var _ = stream.retain(Request.ANY_POSITION, new RetentionChange(1, null, false));
+            cluster.runFor(ofMillis(350));
+        }
+
+        assertThat(stream.quorum()).hasSize(3);
+    }
+
     @Test
     void itIsRepairedToo() {
         fill();
