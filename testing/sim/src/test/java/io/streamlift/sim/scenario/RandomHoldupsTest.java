@@ -66,9 +66,13 @@ class RandomHoldupsTest {
             List<String> shown = stream.readAll();
             for (Stored event : stored) {
                 if (shown.contains(event.text)) {
-                    assertThat(Duration.ofNanos(beganNanos - event.answeredNanos)).as(event.text).isLessThan(AGE.plusSeconds(1));
+                    assertThat(Duration.ofNanos(beganNanos - event.answeredNanos))
+                            .as(event.text)
+                            .isLessThan(AGE.plusSeconds(1));
                 } else {
-                    assertThat(Duration.ofNanos(now(cluster) - event.calledNanos)).as(event.text).isGreaterThan(AGE);
+                    assertThat(Duration.ofNanos(now(cluster) - event.calledNanos))
+                            .as(event.text)
+                            .isGreaterThan(AGE);
                 }
             }
             anyShown = !shown.isEmpty();

@@ -1,6 +1,5 @@
 package io.streamlift.sim.scenario;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,7 +42,7 @@ class RestingPeersTest {
         SimStream stream = streams.get(30);
         cluster.machineOf(stream.record().quorum().get(0)).pause();
         var append = stream.append("after");
-        cluster.runFor(ofMillis(1_000));
+        cluster.runFor(ofSeconds(1));
         assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
     }
 
