@@ -9,13 +9,18 @@ final class WavePace {
     private static final long AIM_MILLIS = 112_000;
 
     /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
-    private static final double MOST_CATCH_UP = 1.25;
+    private static final double MOST_CATCH_UP = 1.5;
 
     /** Busy giants have this long. The shard's other work waits for them, so it seldom needs much more than its even pace. */
     private static final long BUSY_MILLIS = 15_000;
 
     private static final long LEAST_BUSY_MILLIS = 4_000;
     private static final double MOST_BUSY_RATE = 64 << 20;
+
+    /** In a wave's first seconds its code is cold on every node, and streams are still being counted and surveyed. */
+    private static final double EASING_MILLIS = 8_000;
+
+    private static final double LEAST_EASED_SHARE = 0.04;
 
     /** What a shard may send whatever the strain, for handing back and cleaning up. */
     private static final double FLOOR = 2 * RateController.FLOOR;
@@ -25,20 +30,24 @@ final class WavePace {
 
     private static final double MOST_WAVE_FLOOR = 24 << 20;
 
+    private static final double MOST_NOISY_FLOOR = 32 << 20;
+
     /**
      * In the units of {@link Cost}, a second.
      *
      * @param floor applies whatever the strain
+     * @param noisyFloor applies instead where slowing down does not help. It makes up for all the time that the host has taken.
      * @param aim applies while appends are within their margin
      * @param due is what the operators' deadlines ask
      * @param longToShort the work of long copies other than busy giants, as a multiple of that of starts and short copies
      */
-    record Rates(double floor, double aim, double due, double longToShort) {}
+    record Rates(double floor, double noisyFloor, double aim, double due, double longToShort) {}
 
     final StreamCosts costs = new StreamCosts();
 
     private WaveOutlook outlook = WaveOutlook.NONE;
     private double done;
+    private long inWavesMillis;
 
     void expect(WaveOutlook latest) {
         if (!outlook.hasWaves()) {
@@ -47,6 +56,7 @@ final class WavePace {
         if (!outlook.hasWaves() || latest.ageMillis() < outlook.ageMillis()) {
             done = 0;
         }
+        inWavesMillis = outlook.hasWaves() ? inWavesMillis + Math.max(0, latest.ageMillis() - outlook.ageMillis()) : 0;
         outlook = latest;
     }
 
@@ -54,22 +64,32 @@ final class WavePace {
         done += cost;
     }
 
+    boolean isUnderWay() {
+        return outlook.hasWaves();
+    }
+
+    /** The share of its rates that a shard under load should take by now. A wave that joins others does not begin that anew. */
+    double easedShare() {
+        double elapsed = (double) inWavesMillis / EASING_MILLIS;
+        return isUnderWay() ? Math.clamp(elapsed * elapsed, LEAST_EASED_SHARE, 1) : 1;
+    }
+
     Rates rates(LongCopies.Left copies) {
         if (!outlook.hasWaves()) {
-            return new Rates(FLOOR, Double.MAX_VALUE, 0, 1);
+            return new Rates(FLOOR, FLOOR, Double.MAX_VALUE, 0, 1);
         }
         double costOfAStream = costs.ofOneIn(outlook.streamsLeft());
         double shortWork = outlook.streamsLeft() * costOfAStream;
         double longWork = copies.bytes() - copies.busyBytes();
         double left = Math.max(1, shortWork + copies.bytes());
-        double even = Math.min(
-                perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis())),
-                MOST_CATCH_UP * perSecond(done + left, AIM_MILLIS));
+        double inTime = perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis()));
+        double even = Math.min(inTime, MOST_CATCH_UP * perSecond(done + left, AIM_MILLIS));
         double busy = Math.min(
                 MOST_BUSY_RATE,
                 perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
         return new Rates(
                 Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
+                Math.clamp(Math.max(inTime, busy), FLOOR, MOST_NOISY_FLOOR),
                 Math.max(FLOOR, Math.max(even, busy)),
                 outlook.due().rate(costOfAStream, copies.dueBytes()),
                 longWork / Math.max(1, shortWork));
