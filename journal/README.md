@@ -73,6 +73,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Why a node wrote fifteen bytes for each of its own](bytes-of-a-flush.md)
 - [Long copies go one after another](long-copies.md)
 - [Writing less during a peak](writing-less.md)
+- [Half a million appends a second](half-a-million.md)
 - [The sealed store](sealed-store.md)
 - [A store that holds a year of history](compressed-blocks.md)
 - [Loading a cold replica](cold-loads.md), and [the journal at saturation](journal-at-saturation.md)
@@ -142,6 +143,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Closing the gaps that the review found](stricter-checks.md)
 - [Models of six rules that had only tests](models-of-six-rules.md)
 - [The last check of the bug round](last-check-of-the-bug-round.md)
+- [The last check of the growth round](last-check-of-the-growth-round.md)
 - [The check after the fixes for losses](check-after-the-losses.md)
 - [Making the promise check able to pass, and aiming it at two histories](promise-check-of-two-histories.md)
 - [Checking the promises from outside](fault-runs.md)
@@ -156,6 +158,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Rehearsing the full-size run](rehearsal.md)
 - [Full size, to the end](full-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [A wave on 1,000 nodes](a-thousand-nodes.md)
 
 ## Past runs
 
