@@ -111,6 +111,7 @@ public final class Restore {
                     progress::failed,
                     segment -> segment.stream()
                             .filter(saved -> saved.name().toString().startsWith(options.prefix))
+                            .map(SavedStream::asIfPromoted)
                             .gather(Gatherers.mapConcurrent(
                                     STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, isFinal))))
                             .flatMap(Optional::stream)
@@ -224,10 +225,6 @@ public final class Restore {
         }
         GoneIds gone = events.goneIds(saved, System.currentTimeMillis());
         ForcedRecovery last = isRenaming() ? ForcedRecovery.NONE : saved.recovery();
-        if (last.isStandby()) {
-            // What is restored from a standby is no standby.
-            last = last.givenUpAt(saved.nextPosition());
-        }
         ForcedRecovery uncut = gone.isEmpty() ? last : last.thenRestored(last.epoch() + 1, ForcedRecovery.NO_CUT, gone);
         if (isRenaming()) {
             return uncut;

@@ -9,6 +9,7 @@ import io.streamlift.feed.Ticker;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.stream.StreamName;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -43,17 +44,22 @@ public final class Mirrors {
         Ticker ticker = new Ticker(source);
         ScheduledExecutorService settings = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().factory());
-        try (Pacer window = Pacer.fixed(0)) {
+        try (Pacer fromSource = Pacer.fixed(0);
+                Pacer toStandby = Pacer.fixed(0)) {
             Mirror mirror = await(
                     source,
                     core -> Mirror.start(
-                            new SocketLink(source, source, pacer),
-                            new SocketLink(standby, source, window),
+                            new SocketLink(source, source, fromSource, pacer),
+                            new SocketLink(standby, source, toStandby, toStandby),
                             ticker.driverOf(core),
                             System::currentTimeMillis,
                             options,
                             observer::reported));
-            Runnable save = savingSettings(source, standby, options.prefix(), observer::note);
+            Runnable save = savingSettings(source, standby, options.prefix(), sentence -> {
+                if (!settings.isShutdown()) {
+                    observer.note(sentence);
+                }
+            });
             var _ = settings.scheduleWithFixedDelay(save, 0, SETTINGS_SECONDS, TimeUnit.SECONDS);
             observer.started(() -> {
                 ClientHooks.onCore(source, _ -> mirror.stop());
@@ -69,20 +75,26 @@ public final class Mirrors {
     /** The mirror's last report, with its lags as of now by this machine's clock, and how old it is. */
     public record Status(MirrorReport report, long ageMillis) {}
 
-    public static Status status(StreamliftClient standby) {
-        try (Pacer unused = Pacer.fixed(0)) {
-            var reports = new Reports(Cluster.standby(new SocketLink(standby, standby, unused)), new SecureRandom());
+    public static Status status(StreamliftClient standby, Duration timeout) {
+        try (Pacer network = Pacer.fixed(0)) {
+            var reports = new Reports(
+                    Cluster.standby(new SocketLink(standby, network)).waiting(timeout.toMillis()),
+                    new SecureRandom(),
+                    System::currentTimeMillis);
             Reports.Stored stored = await(standby, _ -> reports.last());
-            long ageMillis = Math.max(0, System.currentTimeMillis() - stored.timeMillis());
-            return new Status(stored.report().after(ageMillis), ageMillis);
+            return new Status(stored.report(), stored.ageMillis());
         }
     }
 
     /** Gives the mirror's last report, which is one of a promotion if this is a repeat. It has ended unless the progress counts a failure. */
-    public static MirrorReport promote(StreamliftClient standby, boolean acceptsIncomplete, Progress progress) {
-        try (Pacer unused = Pacer.fixed(0)) {
+    public static MirrorReport promote(
+            StreamliftClient standby, Duration timeout, boolean acceptsIncomplete, Progress progress) {
+        try (Pacer network = Pacer.fixed(0)) {
             var promotion = new Promotion(
-                    new SocketLink(standby, standby, unused), new SecureRandom(), System::currentTimeMillis);
+                    new SocketLink(standby, network),
+                    timeout.toMillis(),
+                    new SecureRandom(),
+                    System::currentTimeMillis);
             MirrorReport last = await(standby, _ -> promotion.begin(acceptsIncomplete));
             if (last.phase() == MirrorReport.Phase.PROMOTED) {
                 return last;
@@ -103,6 +115,7 @@ public final class Mirrors {
                         }
                     }));
             if (progress.counts().failed() == 0) {
+                MirroredSettings.delete(standby);
                 await(standby, _ -> promotion.finish());
             }
             return last;

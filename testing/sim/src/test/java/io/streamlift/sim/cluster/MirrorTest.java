@@ -19,6 +19,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Wire;
 import java.util.List;
@@ -157,6 +158,19 @@ class MirrorTest {
     }
 
     @Test
+    void aReportThatWasHeldUpHidesNoLag() {
+        var report = new MirrorReport(
+                EVENT.id(), "", "g", 1, MirrorReport.Phase.FOLLOWING, 1, null, 10_000, 300, 0, List.of());
+        Event event = report.toEvent(EVENT.id());
+
+        assertThat(MirrorReport.of(new StoredEvent(0, 13_000, event), 14_000).lagMillis())
+                .isEqualTo(4_300);
+        assertThat(MirrorReport.of(new StoredEvent(0, 8_000, event), 9_000).lagMillis())
+                .as("by a mirror whose clock is fast")
+                .isEqualTo(1_300);
+    }
+
+    @Test
     void aCopyOfManyPagesGoesOnAfterEachKillAndNeedsConsentToBePromotedMeanwhile() {
         TwoClusters clusters = new TwoClusters(6, ofHours(1));
         List<StreamName> names = IntStream.range(0, 2_100)
@@ -218,6 +232,27 @@ class MirrorTest {
                 .allMatch(MirrorReport.Problem::diverged)
                 .map(MirrorReport.Problem::stream)
                 .containsExactlyInAnyOrder(truncated.name(), deleted.name());
+    }
+
+    @Test
+    void aStreamThatAnApplicationNamesOnTheStandbyFirstStillGetsTheFactorOfItsSource() {
+        TwoClusters clusters = new TwoClusters(10, ofHours(1));
+        clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        StreamName name = StreamName.of("early");
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        Response appended = clusters.standby.await(TwoClusters.call(
+                clusters.standby,
+                (core, to) -> core.append(name, Request.ANY_POSITION, EventBlock.of(List.of(EVENT)), 500, to)));
+        CompletableFuture<Response> subscribed = TwoClusters.call(
+                clusters.standby, (core, to) -> core.subscribe(name, 0, true, 1 << 20, TwoClusters.PATIENT_MILLIS, to));
+        clusters.world.runFor(ofSeconds(2));
+
+        clusters.source.stream(name).appendAndAwaitAck("first");
+
+        assertThat(appended.toString()).contains("REFUSED", "standby");
+        assertThat(clusters.standby.await(subscribed)).isInstanceOf(Response.Subscribed.class);
+        assertThat(clusters.standby.stream(name).record().factor()).isEqualTo(3);
     }
 
     @Test
