@@ -36,6 +36,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Taking old releases out of the live code](old-releases.md)
 - [Backup and restore](backup.md)
 - [Backups in a bucket](backups-in-buckets.md)
+- [A mirror to a standby cluster](mirror.md)
 
 ## Speed
 
@@ -114,6 +115,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The first minutes: the demo and the archives](first-minutes.md)
 - [A failover at the peak had become slower](failover-at-the-peak.md)
 - [A newcomer's first hour, and a shorter manual](newcomer.md)
+- [A manual for a stranger](manual-for-a-stranger.md)
 - [The Kubernetes manifests](kubernetes.md)
 - [Routine care: drains, native libraries and small traps](routine-care.md)
 - [Tails that may not create their stream](waiting-tails.md)
@@ -159,6 +161,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Full size, to the end](full-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [A wave on 1,000 nodes](a-thousand-nodes.md)
+- [The main job of 0.4.0 on separate machines](last-run-on-machines.md)
 
 ## Past runs
 

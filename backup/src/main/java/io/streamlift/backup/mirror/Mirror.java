@@ -23,8 +23,9 @@ public final class Mirror {
      * What to mirror.
      *
      * @param factor that of each new stream of the standby, or 0 for its source's, as far as the standby has the nodes
+     * @param startMillis how long each of the first checks may take
      */
-    public record Options(String prefix, int factor) {}
+    public record Options(String prefix, int factor, long startMillis) {}
 
     private final MirrorContext context;
     private final Reports reports;
@@ -46,7 +47,7 @@ public final class Mirror {
     private Mirror(MirrorContext context, Consumer<MirrorReport> reported) {
         this.context = context;
         this.reported = reported;
-        reports = new Reports(context.standby(), context.driver().random());
+        reports = new Reports(context.standby(), context.driver().random(), context.timeOfDay());
         self = context.driver().random().nextLong(1, Long.MAX_VALUE);
     }
 
@@ -63,13 +64,11 @@ public final class Mirror {
             LongSupplier timeOfDay,
             Options options,
             Consumer<MirrorReport> reported) {
-        return new Setup(Cluster.source(source), Cluster.standby(standby), driver, timeOfDay, options)
-                .run()
-                .thenApply(context -> {
-                    Mirror mirror = new Mirror(context, reported);
-                    mirror.tick();
-                    return mirror;
-                });
+        return new Setup(source, standby, driver, timeOfDay, options).run().thenApply(context -> {
+            Mirror mirror = new Mirror(context, reported);
+            mirror.tick();
+            return mirror;
+        });
     }
 
     /** Completes normally after {@link #stop}, and otherwise with what has ended the mirror. It waits out every failure that can pass. */
@@ -87,6 +86,15 @@ public final class Mirror {
             return;
         }
         context.driver().timer().after(Driver.TICK_MILLIS, this::tick);
+        try {
+            work();
+        } catch (RuntimeException bug) {
+            // It would otherwise end only the client's thread, and the process would stay.
+            fail(bug);
+        }
+    }
+
+    private void work() {
         long nowMillis = context.nowMillis();
         if (follower != null && nowMillis - changedMillis > GIVE_UP_MILLIS) {
             stepDown(() -> {});
@@ -123,8 +131,8 @@ public final class Mirror {
             }
             long nowMillis = context.nowMillis();
             if (stored.end() != end) {
-                // With a wrong clock it takes over too early or too late, which is as safe.
-                changedMillis = nowMillis - Math.max(0, context.wallMillis() - stored.timeMillis());
+                // The time of day counts only at a start, or a process with a fast clock would keep taking over.
+                changedMillis = end < 0 ? nowMillis - stored.ageMillis() : nowMillis;
                 end = stored.end();
             }
             mustRead = false;
@@ -133,9 +141,7 @@ public final class Mirror {
             }
             boolean isFree =
                     last.process() == 0 || last.process() == self || nowMillis - changedMillis >= TAKEOVER_MILLIS;
-            return follower == null && isFree
-                    ? takeOver(last.after(nowMillis - changedMillis), nowMillis)
-                    : CompletableFuture.completedFuture(false);
+            return follower == null && isFree ? takeOver(last, nowMillis) : CompletableFuture.completedFuture(false);
         });
     }
 
@@ -150,6 +156,7 @@ public final class Mirror {
                 isSameFeed ? last.phase() : Phase.COPYING,
                 isSameFeed ? last.feed() : 0,
                 isSameFeed ? last.copiedThrough() : null,
+                last.asOfMillis(),
                 last.lagMillis(),
                 last.sweptMillis(),
                 last.problems());

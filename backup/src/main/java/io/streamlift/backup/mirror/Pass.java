@@ -3,9 +3,10 @@ package io.streamlift.backup.mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.streamlift.backup.Listing;
+import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
-import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -61,10 +62,6 @@ final class Pass {
         return new Pass(context, streams, false, null);
     }
 
-    static boolean isMirrored(StreamName stream) {
-        return !FeedSetting.isMadeByAFeed(stream) && !Standby.owns(stream);
-    }
-
     /** Ends with true once each stream has been checked or is among the problems. It waits out every failure that can pass. */
     CompletableFuture<Boolean> run() {
         return walk.run();
@@ -96,7 +93,7 @@ final class Pass {
 
     private CompletableFuture<Walk.Page> plan(@Nullable StreamName after, RegistryReply.Streams page) {
         List<StreamEntry> listed = page.streams().stream()
-                .filter(each -> isMirrored(each.stream()))
+                .filter(each -> Listing.isOfApplications(each.stream()))
                 .toList();
         if (listed.isEmpty()) {
             return completedFuture(new Walk.Page(List.of(), page.resumeAfter()));
@@ -109,7 +106,9 @@ final class Pass {
             for (StreamEntry each : listed) {
                 boolean hasMetadata = described.contains(each.stream());
                 StreamRecord copy = held.get(each.stream());
-                if (copy == null || hasMetadata || !StandbyRecords.agree(each.record(), copy)) {
+                // The feed announces nothing of an application's streams under its own prefix.
+                boolean isUnannounced = hasMetadata || FeedSetting.owns(each.stream());
+                if (copy == null || isUnannounced || !StandbyRecords.agree(each.record(), copy)) {
                     tasks.add(() -> check(each.stream(), hasMetadata));
                 }
             }
@@ -141,7 +140,7 @@ final class Pass {
 
     /** A stream that fails is left to the problems if they have room for it. */
     private CompletableFuture<Boolean> check(StreamName stream, boolean withMetadata) {
-        return streams.check(stream, withMetadata, isCopy)
+        return streams.check(stream, withMetadata, isCopy ? Pace.APPENDS : Pace.NONE)
                 .thenCompose(outcome -> outcome.isSettled() || outcome.isNoted()
                         ? completedFuture(true)
                         : later(() -> check(stream, withMetadata)));

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A process with a client of each cluster, which runs the real mirror or a real promotion. Its calls may fail, be repeated or be held up. */
 final class MirrorProcess {
+    private static final long TIMEOUT_MILLIS = 5_000;
+
     private final TwoClusters clusters;
     private final Dice dice;
     private final SimClient toSource;
@@ -45,14 +47,15 @@ final class MirrorProcess {
                         linkOf(toStandby),
                         driver,
                         clusters::wallMillis,
-                        new Mirror.Options(prefix, 0),
+                        new Mirror.Options(prefix, 0, TIMEOUT_MILLIS),
                         _ -> {}))
                 .thenCompose(Mirror::ended);
     }
 
     /** Says whether it has opened every stream. */
     CompletableFuture<Boolean> promote(boolean acceptsIncomplete) {
-        var promotion = new Promotion(linkOf(toStandby), new SplittableRandom(dice.anyLong()), clusters::wallMillis);
+        var promotion = new Promotion(
+                linkOf(toStandby), TIMEOUT_MILLIS, new SplittableRandom(dice.anyLong()), clusters::wallMillis);
         List<StreamName> failed = new ArrayList<>();
         var listener = new Promotion.Listener() {
             @Override
@@ -116,25 +119,17 @@ final class MirrorProcess {
 
     private Link linkOf(SimClient client) {
         ClientCore core = client.driver(0).client();
-        return new Link() {
-            @Override
-            public CompletableFuture<Response> send(Call call) {
-                CompletableFuture<Response> answer = new CompletableFuture<>();
-                boolean isLost = dice.chance(clusters.callFaults);
-                later(() -> client.execute(() -> call.start(core, response -> {
-                    Response told = isLost ? new Response.Failure(0, ErrorCode.UNKNOWN, "lost by the test") : response;
-                    later(() -> run(() -> answer.complete(told)));
-                })));
-                if (dice.chance(clusters.callFaults)) {
-                    clusters.world.after(delay(), () -> client.execute(() -> call.start(core, _ -> {})));
-                }
-                return answer;
+        return (_, _, call) -> {
+            CompletableFuture<Response> answer = new CompletableFuture<>();
+            boolean isLost = dice.chance(clusters.callFaults);
+            later(() -> client.execute(() -> call.start(core, response -> {
+                Response told = isLost ? new Response.Failure(0, ErrorCode.UNKNOWN, "lost by the test") : response;
+                later(() -> run(() -> answer.complete(told)));
+            })));
+            if (dice.chance(clusters.callFaults)) {
+                clusters.world.after(delay(), () -> client.execute(() -> call.start(core, _ -> {})));
             }
-
-            @Override
-            public CompletableFuture<Response> sendPaced(int estimatedBytes, Call call) {
-                return send(call);
-            }
+            return answer;
         };
     }
 
