@@ -82,6 +82,9 @@ Calls that are too old for a prompt refusal are now kept for a second, and not 0
 
 [A variant](variants/no-excuse-at-a-higher-pace.patch) lets no stall excuse a queue that grows while calls leave it faster than they did when it was calm. The client's tests pass with it. It was not timed, and so was left out.
 
+[A second variant](variants/no-excuse-in-a-surge.patch) withdraws that excuse while the client is given half as many appends again as in its last five seconds. With a scripted node, the slowest refusal fell from 1,501 ms to under 250. It was left out too, for three reasons.
+After a stall of the client's own machine, the appends that catch up look like a surge, just when the excuse is needed. Two ticks in one millisecond would divide by zero. And no timing shows a gain: of four runs on ten cores of a crowded machine, three collapsed under its other load. The fourth had the variant, and a refusal's p99 was still 1,229 ms, with the load's lag p99 at 5.0. So that excuse may not be the only cause.
+
 **The racers' workload** is now `workloads/racers-after-an-outage.json`, written again from its description. Before the changes above, the slowest append of a stream with no faulted node had taken 8.0 s, and then 3.9 and 10.1. It now took 2.7 s on 16 cores, 3.9 s on eight, and 25.6 s on four, where 8,268 operations failed.
 On eight cores the sampled calls that began after the return took at most 2 s. The returned nodes were cold, their loops were 30 to 90 ms late, and they cut the window to 32 while some 50,000 calls of the hot streams drained. The surviving nodes were a third busy. So the processors of the returned nodes stand in the way, and we found no queue to remove.
 

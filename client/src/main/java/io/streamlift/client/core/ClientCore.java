@@ -77,12 +77,12 @@ public final class ClientCore {
             long timeoutMillis,
             Consumer<Response> to) {
         long now = transport.nowMillis();
-        AppendCall call = new AppendCall(
+        Call call = new AppendCall(
                 stream, expected, events, importMillis, births, onlyInEpoch, deadline(now, timeoutMillis), to);
         call.patient = patient;
         call.user = user;
         call.consent = consent;
-        dispatcher.begin(call, now);
+        dispatcher.dispatch(call, now);
     }
 
     /**

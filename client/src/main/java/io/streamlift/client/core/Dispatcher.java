@@ -77,12 +77,6 @@ final class Dispatcher {
         dispatch(call, transport.nowMillis());
     }
 
-    /** The same for a caller's new append. */
-    void begin(AppendCall append, long nowMillis) {
-        links.incidents.surge.noteAppend();
-        dispatch(append, nowMillis);
-    }
-
     /** The same, for a caller that has just read the clock. */
     void dispatch(Call call, long nowMillis) {
         if (call.isDone()) {

@@ -25,9 +25,6 @@ final class Incidents {
     /** A node that answers again this soon, on the same connection, has only stalled. Overload itself can do that. */
     private static final long STALL_MILLIS = 3_000;
 
-    /** It explains a queue better than a slowdown, which it may well have caused. */
-    final Surge surge = new Surge();
-
     private final Map<Integer, Long> lostMillis = new HashMap<>();
     private final Map<Integer, Long> foundMillis = new HashMap<>();
     private long latestLossMillis = Long.MIN_VALUE;
@@ -63,8 +60,6 @@ final class Incidents {
                     || nowMillis < foundMillis.getOrDefault(node, Long.MIN_VALUE) + OUTAGE_MILLIS;
             return isOwn ? Excuse.OUTAGE : Excuse.FAILOVER;
         }
-        return node != slowedNode && nowMillis < slowedMillis + SLOWDOWN_MILLIS && !surge.isUnderWay()
-                ? Excuse.SLOWDOWN
-                : Excuse.NONE;
+        return node != slowedNode && nowMillis < slowedMillis + SLOWDOWN_MILLIS ? Excuse.SLOWDOWN : Excuse.NONE;
     }
 }

@@ -261,7 +261,6 @@ final class Links {
     }
 
     void tick(long nowMillis) {
-        incidents.surge.tick(nowMillis);
         withTails = (int) all.stream().filter(Link::hasTails).count();
         List.copyOf(all).forEach(link -> link.tick(nowMillis));
     }

@@ -169,39 +169,6 @@ class OverloadTest {
     }
 
     @Test
-    void alsoJustAfterAnotherNodeWasSlow() {
-        slowAnotherNodeUnderLoad();
-
-        offer(2 * SERVED_PER_MILLI, 4_000);
-        offer(0, 1_000);
-
-        assertThat(slowestRefusalMillis).isLessThan(250);
-        assertThat(slowestMillis).isLessThan(700);
-        assertThat(answers).hasAtLeastOneElementOfType(Response.Failure.class);
-    }
-
-    @Test
-    void butThatExcusesAStallWhileTheLoadIsAsBefore() {
-        slowAnotherNodeUnderLoad();
-
-        flushMillis = 1_100;
-        offer(2, 1_100);
-        flushMillis = 0;
-        offer(2, 3_000);
-        offer(0, 1_000);
-
-        assertThat(answers).hasOnlyElementsOfType(Response.Appended.class);
-    }
-
-    private void slowAnotherNodeUnderLoad() {
-        cluster.node(1).grants(256, false);
-        offer(2, 6_000);
-        cluster.node(2).grants(256, true);
-        cluster.client.inspect(2, ScriptedCluster.STREAM, 100, answer -> {});
-        offer(2, 500);
-    }
-
-    @Test
     void aFewCallsThatWaitForASlowNodeAreNotRefused() {
         cluster.node(1).grants(Response.Window.LEAST, true);
         cluster.node(2).redirects(1, 1, 1);
