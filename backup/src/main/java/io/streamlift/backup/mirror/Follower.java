@@ -1,5 +1,7 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.backup.Listing;
+import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.backup.mirror.StreamMirror.Goal;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeHandler;
@@ -89,6 +91,7 @@ final class Follower implements NoticeHandler {
                 owesCopy ? Phase.COPYING : Phase.FOLLOWING,
                 groupExists ? context.feed().id() : first.feed(),
                 !owesCopy ? null : pass == null ? copiedThrough : pass.doneThrough(),
+                context.wallMillis(),
                 nowMillis - caughtUpMillis,
                 nowMillis - sweptMillis,
                 streams.problems());
@@ -111,11 +114,11 @@ final class Follower implements NoticeHandler {
 
     @Override
     public void catchUp(Notice rest, boolean hasFailedBefore, Outcome outcome) {
-        if (!Pass.isMirrored(rest.stream())) {
+        if (!Listing.isOfApplications(rest.stream())) {
             outcome.report(true, 0);
             return;
         }
-        Goal goal = new Goal(rest.toExclusive(), rest.firstKept(), false, hasFailedBefore);
+        Goal goal = new Goal(rest.toExclusive(), rest.firstKept(), false, hasFailedBefore ? Pace.NETWORK : Pace.NONE);
         var _ = streams.follow(rest.stream(), goal)
                 .thenAccept(result -> outcome.report(result.isSettled(), result.pageBytes()))
                 .exceptionally(this::fail);
