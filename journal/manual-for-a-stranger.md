@@ -24,7 +24,7 @@ A model that had not seen the code followed the README and the chat guide from a
 |---|---|
 | **A move of a message that did not exist killed every worker in turn**, since the feed repeats an item whose handler throws. | The guide's `move` checks first, and its worker gives up a move to a deleted channel. The feed's guide says what to do with such an item. |
 | **Deleting a position that was not yet written** made the later message at that position impossible to edit. | The guide's `remove` checks first. |
-| The demo took almost six minutes on crowded cores, and failed. | The README says that it needs idle cores, and names the options for a lighter load. A run with a twentieth of the load also failed, on cores that were overloaded seventeen times. |
+| The demo took almost six minutes on crowded cores, and failed. | The README says that it needs idle cores, and names the options for a lighter load. A run with 500 appends a second also failed, on cores that were overloaded seventeen times. |
 | "Epoch" was used in three places before any definition. | The README and the concepts define it. |
 | It could not tell which known issues would affect it. | The page begins with the three that a usual deployment meets. |
 | No table gave the plain latency at a normal load. | That is now the first row in the README. |
