@@ -519,4 +519,5 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A slow leader that no member relieved](slow-leader-that-nobody-relieves.md)
 - [Sending the view to 5,000 nodes kept them down](views-for-5000-nodes.md)
 - [Moves that could not advance filled a node's places](stuck-moves-fill-their-places.md)
+- [A wipe forgot a copy that came while it waited](copy-between-the-surveys-of-a-wipe.md)
 - [Two nodes stayed apart on a sound network](link-that-never-opened.md)

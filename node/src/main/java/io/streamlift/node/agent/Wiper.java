@@ -1,5 +1,6 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.node.log.Births;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
@@ -165,7 +166,7 @@ final class Wiper {
 
     /** Deleted events stay while their ids are needed. If it finds any, it looks again once all that exist now are that old. */
     private void survey() {
-        long now = home.clock.now();
+        long now = home.clock.now() + Births.MOST_SLACK_MILLIS;
         survey(home.clock.judged() - Limits.ID_MEMORY_MILLIS, keepsYoungEvents -> {
             if (keepsYoungEvents && obstacle == null) {
                 progress = "deleted events stay until they are four minutes old, so that retries are recognised";
@@ -178,13 +179,23 @@ final class Wiper {
 
     private void awaitAge(long horizon, long untilMillis) {
         if (home.clock.judged() - Limits.ID_MEMORY_MILLIS > horizon) {
-            survey(horizon, _ -> wipe());
+            surveyAgain(horizon);
         } else if (home.nowMillis() < untilMillis) {
             later(ASK_AGAIN_MILLIS, () -> awaitAge(horizon, untilMillis));
         } else {
             obstacle = "it cannot tell how old deleted events are";
             wipe();
         }
+    }
+
+    /** A copy that has come in since the first survey may date its deleted events beyond the horizon, however long ago they were deleted. */
+    private void surveyAgain(long horizon) {
+        noteDeletedCopies();
+        long despiteCopiesMillis = coveringMillis;
+        survey(horizon, keepsYoungEvents -> {
+            coveringMillis = keepsYoungEvents ? Math.min(coveringMillis, despiteCopiesMillis) : coveringMillis;
+            wipe();
+        });
     }
 
     private void survey(long horizon, Consumer<Boolean> done) {

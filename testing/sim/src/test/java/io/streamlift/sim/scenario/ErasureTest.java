@@ -215,6 +215,30 @@ class ErasureTest {
         assertThat(Wiping.marksOn(c)).hasSize(1);
     }
 
+    /** Their owner is suspended, so it sends them as younger than the moment for which the wipe waits. */
+    @Test
+    void deletedEventsThatComeWhileAWipeWaitsForOthersAreNotCalledWiped() {
+        SimNode b = cluster.node("b");
+        SimStream own = cluster.createStreamOn("b");
+        own.appendAndAwaitAck("too young to be freed");
+        own.retainAndAwait(new RetentionChange(1, null, false));
+        appendMarked(3);
+        stream.retainAndAwait(new RetentionChange(2, null, false));
+        a.pause();
+        a.runTimerAt(0);
+        Wiping.begin(b);
+        cluster.runFor(ofMinutes(1));
+        a.runTimerAt(1);
+        a.resume();
+
+        stream.moveAndAwaitSettled("b");
+        assertThat(Wiping.marksOn(b)).hasSize(3);
+        cluster.runFor(ofMinutes(12));
+
+        assertThat(cluster.counters()).containsEntry("sim_disks_searched_total", 1L);
+        assertThat(Wiping.marksOn(b)).hasSize(1);
+    }
+
     @Test
     void aNodeThatIsSentDeletedEventsTakesBackItsWord() {
         appendMarked(3);
