@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         header = "Time the main job: a wave from factor 1 to 3 under load.",
         description = "Starts a cluster, loads it, and posts open-loop traffic before, during and after a wave of every"
                 + " stream, a quarter of them onto three new nodes. Checks every answer, and prints its figures last,"
-                + " one a line. Takes about a minute.",
+                + " one a line. Takes two or three minutes.",
         commandListHeading = "%nOther measurements:%n",
         subcommands = {
             BenchTrials.OfRestart.class,
