@@ -65,8 +65,9 @@ final class WavePace {
         outlook = latest;
     }
 
+    /** A refund is a negative cost, and may be of work that was charged before this wave began. */
     void spent(double cost) {
-        done += cost;
+        done = Math.max(0, done + cost);
     }
 
     boolean isUnderWay() {

@@ -43,6 +43,18 @@ class WavePaceTest {
     }
 
     @Test
+    void aRefundOfEarlierWorkLeavesThePaceAsItWas() {
+        var goal = new WaveOutlook.Goal(1, USUAL_MILLIS);
+        var nothingLong = new LongCopies.Left(0, 0, 0);
+        pace.expect(new WaveOutlook(10, 0, goal, goal));
+        WavePace.Rates before = pace.rates(nothingLong);
+
+        pace.spent(-1_000 * MIB);
+
+        assertThat(pace.rates(nothingLong)).isEqualTo(before);
+    }
+
+    @Test
     void theLongStreamsThatGoFirstDoNotSetThePaceOfAllTheOthers() {
         add(active, 500, () -> 300_000);
         add(idle, 36_000, () -> 0);
