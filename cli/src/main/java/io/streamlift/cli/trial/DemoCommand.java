@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
         description =
                 "Starts a cluster of real processes, loads it at factor 1, and takes every stream to factor 3 while"
                         + " clients keep writing. Then it kills one of the original owners, deletes its disk, and reads every"
-                        + " event back. It is sized by the number of cores, takes two or three minutes, and exits 0 only if"
+                        + " event back. It is sized by the number of cores, takes one to three minutes, and exits 0 only if"
                         + " nothing was lost and no append failed.")
 public final class DemoCommand implements Callable<Integer> {
     private static final DemoSize SIZE = new DemoSize(Runtime.getRuntime().availableProcessors());
