@@ -67,6 +67,8 @@ The feed's own lag is as of a checkpoint, and is read at the source, which is th
 | `mirror status` failed on a crowded machine. | `MirrorClustersTest`, once | It gave each call the running mirror's three seconds, and not its `--timeout`. |
 | The lag was up to seconds too low. | Seeds 79 and 82 | A report's age counted from when it was stored, so the delay of that write was lost. It now carries the writer's time too. |
 
+Seeds 13 to 102 of the storm were last run before the fix of the lag. A later run of 150 was stopped before it ended, and so were three runs of `MirrorClustersTest` on starved cores. So only the test's own 12 seeds have passed on the final code.
+
 ## Measurements
 
 `bin/time-mirror` ran two clusters of three nodes at factor 3, the mirror and the load on one virtual machine with one disk. The load was 20,000 appends a second of 256 bytes, on 100,000 streams by Zipf 0.8. An event's lag runs from when its append was due until a subscription on the standby has it, on one stream in twenty, over 30 s. No distance was added between the clusters. Other work kept 29 to 31 of the machine's 32 cores busy, and 0.2% or less was stolen. There were only these two runs.
