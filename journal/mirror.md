@@ -67,7 +67,9 @@ The feed's own lag is as of a checkpoint, and is read at the source, which is th
 | `mirror status` failed on a crowded machine. | `MirrorClustersTest`, once | It gave each call the running mirror's three seconds, and not its `--timeout`. |
 | The lag was up to seconds too low. | Seeds 79 and 82 | A report's age counted from when it was stored, so the delay of that write was lost. It now carries the writer's time too. |
 
-Seeds 13 to 102 of the storm were last run before the fix of the lag. A later run of 150 was stopped before it ended, and so were three runs of `MirrorClustersTest` on starved cores. So only the test's own 12 seeds have passed on the final code.
+Seeds 13 to 102 of the storm were last run before the fix of the lag. A later run of 150 was stopped before it ended. So only the test's own 12 seeds have passed on the final code.
+
+`MirrorClustersTest` has not been shown to be sound on starved cores. Of three runs of its secured method, two passed and one failed. The three runs of its random cuts were stopped before they ended. In the failed run, the test had paused the mirror with SIGSTOP and promoted the standby, and then `kill -CONT` failed, because the process was gone. Its log has no error, and the kernel's log has no kill for lack of memory. A paused process cannot exit by itself, so a signal from outside is the likely cause. The sender was not found; it was at about the time when runs were being stopped for the freeze. The run was not repeated. Next: repeat both methods with `bin/test --starved --repeat` on a machine that nobody else uses.
 
 ## Measurements
 
