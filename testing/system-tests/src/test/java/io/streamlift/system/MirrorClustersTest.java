@@ -12,8 +12,11 @@ import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,12 +27,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
 /** A mirror between two clusters of real processes. The simulator's {@code MirrorStormTest} has far more faults, and checks each moment. */
 class MirrorClustersTest {
     private static final long SEED = Long.getLong("seed", 1);
+    private static final String RUN = "mirror run --timeout " + TestCluster.PATIENCE.toSeconds();
     private static final int STREAMS = 12;
     private static final int CUTS = 8;
     private static final int CHANGES_IN_EACH_CUT = 12;
@@ -57,11 +62,9 @@ class MirrorClustersTest {
                         node.start();
                     }
                 }
-                awaitCaughtUp(standby);
+                awaitEqual(source, standby, "s/");
             }
 
-            assertThat(withoutFactors(StreamContents.under(standby, "s/")))
-                    .isEqualTo(withoutFactors(StreamContents.under(source, "s/")));
             for (RandomStream stream : streams) {
                 assertThat(RandomStream.State.of(standby, stream.name))
                         .as(stream.name)
@@ -73,6 +76,7 @@ class MirrorClustersTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void aSecuredStandbyIsPromotedWithoutItsSourceAndAMirrorThatWakesLaterChangesNothing(@TempDir Path dir)
             throws Exception {
         try (SecuredCluster main = new SecuredCluster("mirror-main", 1);
@@ -80,7 +84,7 @@ class MirrorClustersTest {
             TestCluster source = main.cluster;
             TestCluster standby = other.cluster;
             Token application = main.token(new Grant(Right.APPEND, "chat/"));
-            String run = "mirror run --from-dir " + main.local.dir() + " --to-dir " + other.local.dir();
+            String run = RUN + " --from-dir " + main.local.dir() + " --to-dir " + other.local.dir();
             source.appendToEach(List.of("chat/1", "chat/2"));
             refuseWrongUse(main, other, run, dir);
 
@@ -91,7 +95,7 @@ class MirrorClustersTest {
             try {
                 List<Event> retried = TestCluster.oneEvent();
                 assertThat(source.blocking.append("chat/1", retried)).isEqualTo(new AppendResult.Appended(1, 2));
-                awaitCaughtUp(standby);
+                awaitEqual(source, standby, "chat/");
                 TestCluster.eventually(
                         "the tokens have been saved",
                         () -> standby.client
@@ -112,7 +116,11 @@ class MirrorClustersTest {
                                 .join())
                         .isNotInstanceOf(AppendResult.Appended.class);
 
+                standby.cli("export " + dir.resolve("export")).succeeded();
+                assertThat(dir.resolve("export")).content().contains("chat/1").doesNotContain("$mirror");
+
                 signal("STOP", mirror);
+                TestCluster.eventually("the mirror stands still", () -> isStopped(mirror));
                 source.appendToEach(List.of("chat/1", "chat/3"));
                 source.client.retention("chat/2").deleteForGood().join();
                 LocalProcess lost = main.node();
@@ -153,11 +161,11 @@ class MirrorClustersTest {
         Path reader = Files.writeString(
                 dir.resolve("reader"),
                 main.token(new Grant(Right.READ, "chat/")).text());
-        String asReader = "mirror run --unpaced --to-dir " + other.local.dir() + " --from "
+        String asReader = RUN + " --unpaced --to-dir " + other.local.dir() + " --from "
                 + main.node().address() + " --from-tls " + main.certs("ca.pem") + " --from-token-file " + reader;
         Cli.run(run).failedSaying("feed is off");
         main.cluster.cli("feed enable --partitions 2").succeeded();
-        Cli.run("mirror run --from-dir " + main.local.dir() + " --to-dir " + main.local.dir())
+        Cli.run(RUN + " --from-dir " + main.local.dir() + " --to-dir " + main.local.dir())
                 .failedSaying("the same cluster");
         Cli.run(asReader).failedSaying("no read right on the whole cluster");
         Cli.run(asReader + " --prefix chat/").failedSaying("no read right on '$feed/");
@@ -169,21 +177,29 @@ class MirrorClustersTest {
         return cluster.local.admin().token();
     }
 
-    /** Until the mirror says that it has all that the source has now, which the feed has within a second of a quiet cluster. */
-    private static void awaitCaughtUp(TestCluster standby) throws InterruptedException {
-        long fromNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
-        TestCluster.eventually("the mirror has caught up", () -> {
-            long askedNanos = System.nanoTime();
-            Cli status = standby.cli("mirror status --json");
-            if (status.exitCode() != 0) {
-                return false;
-            }
-            JsonNode report = status.json();
-            double seconds = Math.max(
-                    report.get("lag_seconds").asDouble(),
-                    report.get("sweep_lag_seconds").asDouble());
-            return askedNanos - fromNanos > seconds * 1e9;
-        });
+    private static void awaitEqual(TestCluster source, TestCluster standby, String prefix) throws InterruptedException {
+        Map<String, List<String>> wanted = withoutFactors(StreamContents.under(source, prefix));
+        // First the names, since a stream cannot be described while it is deleted for good.
+        TestCluster.eventually(
+                "the standby has the source's streams",
+                () -> namesOn(standby, prefix).equals(namesOn(source, prefix)));
+        TestCluster.eventually(
+                "the standby has all that the source has",
+                () -> standby.cli("mirror status").exitCode() == 0
+                        && withoutFactors(StreamContents.under(standby, prefix)).equals(wanted));
+    }
+
+    /** With those that are deleted for good, and whether they are. */
+    private static List<String> namesOn(TestCluster cluster, String prefix) {
+        return cluster
+                .client
+                .admin()
+                .send(new AdminRequest.ListByPrefix(prefix, null, STREAMS, true), RegistryReply.Streams.class)
+                .join()
+                .streams()
+                .stream()
+                .map(entry -> entry.stream() + " " + entry.record().retention().deleted())
+                .toList();
     }
 
     private static Map<String, List<String>> withoutFactors(Map<String, List<String>> streams) {
@@ -192,10 +208,19 @@ class MirrorClustersTest {
     }
 
     private static void signal(String name, Process process) throws IOException, InterruptedException {
-        assertThat(new ProcessBuilder("kill", "-" + name, Long.toString(process.pid()))
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
                         .start()
                         .waitFor())
                 .isZero();
+    }
+
+    private static boolean isStopped(Process process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/status"))
+                    .contains("(stopped)");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A mirror whose connections the test can cut. */
@@ -210,7 +235,12 @@ class MirrorClustersTest {
             toSource = source.connect();
             toStandby = standby.connect();
             ended = CompletableFuture.runAsync(
-                    () -> Mirrors.run(toSource, toStandby, pacer, new Mirror.Options("", 0), this),
+                    () -> Mirrors.run(
+                            toSource,
+                            toStandby,
+                            pacer,
+                            new Mirror.Options("", 0, TestCluster.PATIENCE.toMillis()),
+                            this),
                     Thread::startVirtualThread);
             CompletableFuture.anyOf(stop, ended).join();
         }
