@@ -39,14 +39,20 @@ public final class OwedEvents {
             EventBlock copy = operator.insist(() -> restored.transfer(stream).read(from, length))
                     .events();
             int count = Math.min(original.count(), copy.count());
-            if (count == 0
-                    || !Arrays.equals(
-                            original.slice(0, count).bytes(),
-                            copy.slice(0, count).bytes())) {
+            if (count == 0 || !Arrays.equals(comparable(original, count), comparable(copy, count))) {
                 return false;
             }
             next += count;
         }
         return true;
+    }
+
+    /** A restore may flag an old event as undated, to save a mark of its age. No reader is shown that bit, and all others must be equal. */
+    private static byte[] comparable(EventBlock page, int count) {
+        EventBlock events = page.slice(0, count);
+        for (int offset = 0; offset < events.sizeBytes(); offset = events.after(offset)) {
+            events.flagUndated(offset);
+        }
+        return events.bytes();
     }
 }
