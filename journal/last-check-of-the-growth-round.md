@@ -2,7 +2,7 @@
 
 A model that wrote none of the product ran each check once, on a 32-core virtual machine that other work shared. It changed no limit, timing or seed. Every replay is named below.
 
-**No run showed a lost or altered event, or a wrong answer.** The promise check broke promises about time, and two fault runs found a link that never came back.
+**No run showed a lost or altered event. But only the first promise check and the models were run whole**, since the cores did not suffice. The checks found a link that never came back and a node that halted, and both are fixed. One seed still fails. The last change to the product is 022472377.
 
 ## Results
 
@@ -11,12 +11,41 @@ A model that wrote none of the product ran each check once, on a 32-core virtual
 | `bin/check-promises`, whole: 179 episodes in four parts | 4a9c1e128 | 1100101 | 5 each | **Broke** 12, 28, 34, 40, 51, 57, 69, 101 and 164. It also printed 2, 25, 149 and 150, by its own mistakes. |
 | `faults run --extended --secure --rate 2000`, 26 episodes | e8cada800 | 1100201 | 10 | **Failed** RECOVERY in its eighth episode. |
 | The same, with 20 episodes that had not been played | e8cada800 | 1100202 | 10 | **Failed** RECOVERY in its sixth. |
+| The same, the whole deck | 5f3b2447a | 1100203 | 10 | **No verdict.** It was stopped in its ninth episode, with no expectation unmet, since it would have taken two hours. |
+| The same, 20 other kinds of episode | e991628cd | 1100204 | 10 | **Failed** BACKUP, by the test's mistake. All else held, with 1.9 million acknowledged appends. |
+| The same without `--extended`, four kinds that harm a disk | e991628cd | 1100205 | 10 | Passed. |
+@@LATER@@
+| `testing/spec/check` | 4a9c1e128 | | idle time | Passed, 404 of 404. |
+| The mirror's model, the only one that changed | 5ead2e4e8 | | idle time | Passed, 7 of 7. |
+| The customer's reproductions | d6f86414c, e8cada800 | | 10 | **Only 38 of 267 ran.** None showed its bug, and one gave no verdict. |
+
+## What did not run
+
+- A whole fault run. Each lost disk costs an extended run a wait of up to four minutes in `stream recover`, and the deck has about twenty. `empty_disk` and `unmounted_volume` were never played. `clock_steps`, `old_disk`, `restart_after_crash`, `flipped_bits` and `replace_disk` were played only in the run that has no verdict.
+- A fault run, or a rolling upgrade, on the last commit. The upgrade from 0.3.0 ran under load, with `cluster finalize`, on 4a9c1e128 and 5ead2e4e8. It lost nothing, and broke only the promises of time below.
+- Most of the 20,000 seeds, and most of the customer's reproductions.
+- The storm of `backups_in_a_bucket`. Only its wrong key, its missing bucket and its prune were played.
+- An erasure in a stream with an age limit, through a mirror. No test has that.
 
 ## The link that never came back
 
 In both runs a node was killed and restarted. It and one peer then stayed unreachable to each other until the run gave up, three minutes later. About 3,000 streams stayed degraded, and every other promise held.
 
 The second time, a heap dump of the peer showed a link that was neither open nor failed, on its first attempt after the kill. A mock listener showed how. The dying process still accepts the connection, the TLS greeting fails and closes the channel, and setting a socket option then throws into a future that nobody reads. Only secured clusters had this fault.
+
+## The other failures
+
+| failure | cause | now |
+|---|---|---|
+| On 5ead2e4e8 a node halted three times, and seed 1100725 failed. | A refund made a wave's work negative in `WavePace`. | 022472377 fixes it, and the seed passes there. |
+| **Seed 1101177** fails P9: a node is called proven while one of its replicas waits for two peers. | The replica had needed nobody until it voted to exclude an absent member, 0.6 ms before the checker asked it. So the wait comes from the exclusion, and not from the restart. The stream was empty. | **Open.** Whether the status or the check is wrong was not settled. |
+| BACKUP: three long streams differed from their restored copies. | The test compared raw bytes. In a second backup and restore from the same disks, 211 of 66,757 events differed, each only in the bit that marks it as undated. A restore sets that by design. | The test masks that bit. With it masked all were equal. The run was not repeated. |
+| The planted bug `deletes-without-closing` survived. | Its scenario no longer reaches it, probably because the other members now shut a late change out. | It names another scenario, and seed 15 catches it. |
+| `unfinished-restore-takes-appends` could not be hunted. | Its scenario had come to take a seed. | It gives one, and is noticed. |
+| `failed-flush-is-trusted-after-a-restart` gave no verdict. | The flush that it means to fail succeeded. | **Why was not found.** |
+| A mirror made no sweep for two minutes after some faults. | It paused for nine times as long as the last sweep had taken, outages included. | Fixed before it was merged. |
+| A subscriber of a standby created a stream there at factor 1, in spite of `--factor 3`. | Tails could create streams on a standby. | They no longer can. |
+@@LATER2@@
 
 ## The promises that broke at 4a9c1e128
 
@@ -28,7 +57,7 @@ The four parts made 3.4 million attempts to append on their main clusters. Each 
 | 101 | Seven requests were late or refused in the first seconds of an upgrade's cluster. | The same. They came before any node was upgraded. |
 | 28 | One read was refused, 17 s after all nodes had returned from a power cut. | The same. The median request took 0.3 s just then. |
 | 57 | Running nodes ended about 1,550 gRPC calls. | All but 35 were a cut-off node's documented UNAVAILABLE. The rest are explained below. |
-| 40 | A copy of 16 MiB did not end in 25 s while its stream was truncated three times a second. | The product. In turn on one loaded cluster, it took 24.8 and 25.7 s with truncations, and 6.9 and 10.8 s without. |
+| 40 | A copy of 16 MiB did not end in 25 s while its stream was truncated three times a second. | The product. In turn on one loaded cluster, it took 24.8 and 25.7 s with truncations, and 6.9 and 10.8 s without. A move rested after each attempt that a truncation ended, which has been changed. |
 | 40 | A wave had not ended 60 s after a kill of everything. | The nodes took 25 s to serve, and a hot stream of 518,000 events was then half to two thirds copied. The wave was advancing. |
 | 51 | An event that was held up on its way expired late. | A known issue at that commit, which has [since been fixed](held-up-events.md). |
 | 69 | A leader that lost 15% of its packets kept its stream for 30 s. | Inferred from the code: a node counts as lossy only beside peers whose loops have not been late for ten seconds, and the cores were full. A replay on a quieter cluster held. |
@@ -48,3 +77,20 @@ The four parts made 3.4 million attempts to append on their main clusters. Each 
 ## Changes to the check
 
 It has six more promises, 165 to 170: the rebuild, buckets, maintenance, the TypeScript client and the mirror. Seven new episodes exercise them, and bad frames at a full native port.
+
+Before they were merged, the mirror's three episodes held, on a build whose pause between sweeps had been taken out. By hand, a standby was also backed up, promoted, mirrored again and promoted again, and tails resumed rightly.
+
+One mistake of the check is still there. When an episode breaks off, its tasks can outlive their cluster and ask the next one, and its unanswered appends are not recorded. Do not trust a verdict that follows "could not be played" without reading it.
+
+## A second reading of changed tests
+
+Every test that lost lines after 4a9c1e128 was read. Those that are not named here are as strict.
+
+| test | verdict |
+|---|---|
+| `WavePaceTest` | **Looser.** Lost time may be made up at 1.55 times the even pace, where it was 1.3, since the product's bound rose from 1.25 to 1.5. |
+| `MirrorClustersTest` | **Looser.** It waits until the clusters are equal, and no longer asserts that the lag is true. Promise 169 does. |
+| The mirror's storm | **Looser.** Its writer no longer erases in a stream with an age limit. |
+| `KilledRestoreTest` | Stricter on the node's answer, but it no longer shows that the Java client passes the reason on. |
+| `TokenLimitsTest` | It lets a stored append end "unknown". The rate and the refusals are held as strictly. |
+| `RegistryLoss` | It leaves out a power cut that would make a copy of a disk newer than its inventory. `RebuildCommandsTest` asserts that refusal. |
