@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The first upgrade](first-upgrade.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Taking old releases out of the live code](old-releases.md)
+- [Numbering the releases, and an archive with no dead link](release-numbers.md)
 - [Backup and restore](backup.md)
 - [Backups in a bucket](backups-in-buckets.md)
 
@@ -139,6 +140,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Checking the rules with a model](model.md)
 - [Making the simulator able to fail](simulator.md)
 - [Running the tests side by side](quick-tests.md)
+- [Tests that fail only sometimes](flaky-tests.md)
 - [Planted bugs, and a second look at the checker](planted-bugs.md)
 - [Closing the gaps that the review found](stricter-checks.md)
 - [Models of six rules that had only tests](models-of-six-rules.md)
