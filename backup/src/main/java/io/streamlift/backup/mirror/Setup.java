@@ -2,6 +2,7 @@ package io.streamlift.backup.mirror;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.streamlift.backup.Listing;
 import io.streamlift.feed.core.Driver;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -31,6 +32,8 @@ final class Setup {
     private static final int OWN_FACTOR = 3;
     private static final Retention LAST_EVENT = new Retention(0, Retention.UNLIMITED, 1, false);
 
+    private final Link toSource;
+    private final Link toStandby;
     private final Cluster source;
     private final Cluster standby;
     private final Driver driver;
@@ -38,13 +41,15 @@ final class Setup {
     private final Mirror.Options options;
     private final Reports reports;
 
-    Setup(Cluster source, Cluster standby, Driver driver, LongSupplier timeOfDay, Mirror.Options options) {
-        this.source = source;
-        this.standby = standby;
+    Setup(Link toSource, Link toStandby, Driver driver, LongSupplier timeOfDay, Mirror.Options options) {
+        this.toSource = toSource;
+        this.toStandby = toStandby;
+        source = Cluster.source(toSource).waiting(options.startMillis());
+        standby = Cluster.standby(toStandby).waiting(options.startMillis());
         this.driver = driver;
         this.timeOfDay = timeOfDay;
         this.options = options;
-        reports = new Reports(standby, driver.random());
+        reports = new Reports(standby, driver.random(), timeOfDay);
     }
 
     CompletableFuture<MirrorContext> run() {
@@ -69,8 +74,8 @@ final class Setup {
                         .thenCompose(_ -> claim(from, to, Math.min(OWN_FACTOR, nodes)))
                         .thenCompose(_ -> mark(Math.min(OWN_FACTOR, nodes)))
                         .thenApply(mark -> new MirrorContext(
-                                source,
-                                standby,
+                                Cluster.source(toSource),
+                                Cluster.standby(toStandby),
                                 driver,
                                 timeOfDay,
                                 from.cluster(),
@@ -114,7 +119,17 @@ final class Setup {
             }
             String group = "mirror-" + to.cluster().toString().substring(0, 8);
             var first = new MirrorReport(
-                    from.cluster(), options.prefix(), group, 0, MirrorReport.Phase.COPYING, 0, null, 0, 0, List.of());
+                    from.cluster(),
+                    options.prefix(),
+                    group,
+                    0,
+                    MirrorReport.Phase.COPYING,
+                    0,
+                    null,
+                    timeOfDay.getAsLong(),
+                    0,
+                    0,
+                    List.of());
             return requireEmpty(null)
                     .thenCompose(_ -> create(
                             new NewStream(Standby.REPORTS, factor, LAST_EVENT),
@@ -152,7 +167,7 @@ final class Setup {
         return standby.list("", after).thenCompose(page -> {
             for (StreamEntry each : page.streams()) {
                 require(
-                        !Pass.isMirrored(each.stream())
+                        !Listing.isOfApplications(each.stream())
                                 || each.record().recovery().isStandby(),
                         "the standby holds other data, such as the stream '" + each.stream()
                                 + "'. A mirror needs a new, empty cluster");
@@ -169,11 +184,12 @@ final class Setup {
                         ? completedFuture(record)
                         : create(new NewStream(Standby.MARK, factor, Retention.EVERYTHING, mark))
                                 .thenCompose(_ -> standby.describe(Standby.MARK)))
-                .thenApply(record -> {
+                .thenCompose(record -> {
                     if (!record.recovery().isStandby()) {
                         throw promoted();
                     }
-                    return record.recovery();
+                    // So its nodes store the record, and a rebuilt registry still has it.
+                    return standby.survey(Standby.MARK, record.epoch()).thenApply(_ -> record.recovery());
                 });
     }
 
