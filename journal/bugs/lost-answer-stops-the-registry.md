@@ -17,4 +17,8 @@ A leader that does not serve 20 s after its election now also logs how far its l
 
 **Not proven.** The logs of the failed run do not show that an answer was lost. A member whose log writer had stopped would have looked the same. No answer was lost in 75 stops of the leader in one process, nor in 152 pauses of a real one whose followers were paused at random too.
 
+**A hang may remain.** With this fix and [the next](deposed-registry-leader-halts.md), the loop founded 17 more registries, at a load of about 200. Fourteen passed, and two lost a member to the loop's own SIGHUP.
+In one, both survivors lived and neither led within 50 s of the leader's pause. One of them had logged an error or the new warning. We deleted those logs by mistake before reading them, so the cause is not known, and may have been that SIGHUP or the load.
+To look again, found a registry of three processes, each in a session of its own. Pause them at random for up to 2.5 s meanwhile. Then pause the leader, pause its followers at random for up to 1.3 s, and wait for `streamlift_registry_leader`.
+
 **Lesson.** Traffic hides a missing retry. Look at the moments in which the protocol itself allows none.
