@@ -2,6 +2,8 @@
 
 One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. The developers, reviewers and testers that the entries mention were language models.
 
+[The end of the growth round](end-of-the-growth-round.md) lists every target with its figure, and what is still open.
+
 ## Replication and waves
 
 - [A log with no index](log-without-an-index.md)
