@@ -61,7 +61,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)
 - [Why the event loops stalled](loop-stalls.md)
-- [What a wave costs appends](what-a-wave-costs-appends.md)
+- [What a wave costs appends](what-a-wave-costs-appends.md), and [a wave on noisy hosts](noisy-hosts.md)
 - [The journal's flushes beside a wave](flushes-beside-a-wave.md), and [even background writes](even-writes.md)
 - [What a small machine is short of](small-machines.md)
 - [Where an append waits on separate machines](separate-machines.md)

@@ -120,13 +120,56 @@ The stalls are gone: the slowest append took 55, and the p99.9 was 14 to 20. Nin
 These runs hold all of that day's changes, the deliveries in rounds among them, so they do not show what the pace gains by itself. An append costs 11% more processor than in the release, where it was 7% before, and the compiler's flags are the likely cause of the rise.
 Two waves ended 18 s before their aim, and the one that did not had the lowest p99. So the next thing to try is that a node does not pass its aim under load. `bench` was not run with the new pace.
 
-### What stands in the way
+### What stood in the way
 
 - **The loops of the two hot streams are 90 to 94% busy in a wave**, and 73% of the appends that were over the limit were theirs. No single task holds them up. Half of a loop's time is system calls, and a third is `send`.
 - **The first 3 s of work** use half of the whole wave's allowance or more. [A slow start](variants/wave-probes.patch) over 10 s did not help, though both of its runs were disturbed.
 - **Nodes still pass their aim** when their own waits have hardly risen, and copied up to 250 MB/s together. Forbidding that under load would cost `bench` over half its pace. It was not tried.
 - **The collector** delays a node's appends for 0.8 to 1% of the time. With 1.5 GiB of room for each loop and no proactive cycles, that was 0.4%. It was not taken, for the memory that it costs.
 - An ahead-of-time cache was not tried.
+
+## The third round
+
+**The limits held in two runs of three, so the target is still missed, by 0.03 ms on one hot stream.** `e4aa7bd17` ran in turn with the release, with phases of 26, 10, 122 and 16 s. At most 0.1% was stolen, the load's lag p99 was 1.05 to 1.30, and every check held.
+
+| | `e4aa7bd17` | `8f5231ee` |
+|---|---|---|
+| the wave, s | 117.5, 116.1, 117.1 | 76, 84, 62 |
+| append p99 in it | 5.7, 5.7, 5.7 | 9.7, 8.0, 107 |
+| B | 4.4, 4.4, 4.3 | 4.5, 4.7, 4.6 |
+| the first hot stream's p99, and its limit | 5.82 of 6.02; **5.98 of 5.95**; 5.73 of 5.94 | 11.3 of 6.0; 8.9 of 6.4; 130 of 6.2 |
+| limits missed, of 37 | 0, **1**, 0 | 6, 6, 23 |
+| delivery p99 in the wave | 21, 21, 21 | 12, 9.5, 122 |
+| % of appends at factor 3 after a fifth; after two fifths | **3, 2, 2**; 74, 96, 96 | |
+| appends a CPU-second, after the wave | 1,960; 1,934; 1,992 | 2,072; 2,079; 2,063 |
+
+### What each change gave
+
+**None was timed by itself three times.** These are single runs with the probes, and several other runs were spoiled by the host.
+
+| change | evidence | price |
+|---|---|---|
+| A loaded shard eases in over 8 s, rests between its questions to the registry, and surveys more slowly | The excess of the first 6 s fell from 1,198 to 55, in two runs that also differ in the delivery gaps and the heap. Slowing the pace alone, on a disturbed host, had only halved it. | 5 s of the wave, so a shard may now catch up at 1.5 times its even pace. |
+| Deliveries up to 20 ms apart on a loaded loop in a wave | Gaps of 4, 12 and 24 ms took turns within one run. 4.2, 3.7 and 2.6% of appends took over 7 ms, and the p99 was 12, 13 and 9.8. | The delivery p99 in a wave is 21, against a limit of 50. |
+| 2 GiB of room a loop, and no proactive cycles | Appends near their leader's collections fell from 0.8 to 0.3% of all. | Up to 1.25 GiB a loop. `bench idle` was not run again. |
+| The compiler speculates again | Loops used 5.1 to 5.2 cores before a wave, against 5.5 to 5.6, in two runs each. The first seconds' excess was 1,306 against 1,215. | The compilers take 0.4 cores more in a wave. A failover was not timed. |
+| A loaded shard never passes its aim | Not isolated. | `bench` was not run, and its wave should now take nearly two minutes. |
+| Hot streams at 48 MiB/s, not 64 | Not isolated. At 64, two runs had a p99 of 7.0 and 6.1, and most of their excess came at the peak of copying. | |
+
+The longer gaps also lowered the p99 after the wave, from 5.0 to 4.2. They apply only in waves, since at other times appends are within their limit and subscribers should not pay. So part of the narrower distance to B is bought from deliveries.
+
+**The first seconds were not the copying.** Every node surveyed its streams, asked the registry about all the active ones, and filled its queues with thousands more, all at once and in cold code.
+That and its compiling took the machine from 14 busy cores to 22 to 24, and every loop then fell behind. The loops' own work for the wave was only a few percent.
+[The probes](variants/wave-probes.patch) are those of the second round, with a view of each second added that was not kept.
+
+**Two faults came with catching up faster.** The pace sprinted in a wave's last seconds, which `WavePaceTest` caught. The cure for that then threw when a refund had made the work done negative, which seed 956292 caught after the runs above.
+
+### What stands in the way
+
+- **The hot stream that goes to a new node.** Its B is 4.0 there, on a nearly idle loop. On its old node it has 4.9 to 5.4 before any wave, so only a millisecond is left for the 37 to 49 s until it has moved.
+- **The two targets pull against each other.** Nine tenths within a fifth needs that stream moved in 23 s. Its excess was highest, at three to thirteen times the allowance, while the cluster copied 110 to 180 MB/s.
+- **The compilers** take 1.3 to 1.8 cores through a wave's first 13 s. The short phases before the wave may overstate that.
+- Slowing the registry's count was tried in one run, which was the worse of its pair.
 
 ## What did not pay in the first round
 
