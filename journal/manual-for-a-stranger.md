@@ -14,7 +14,7 @@ Each page was then checked against the list of promises, and a script listed eve
 
 ## Known issues
 
-The list had 44 rows, and the target was 20. Five rows were missed targets, and went to the performance page. The other 39 were grouped by cause into 25 entries, and each symptom and test was kept. Grouping fixes nothing, so the lower count is no gain. Entries left the list afterwards only with a fix and its test.
+The list had 44 rows, and the target was 20. Five rows were missed targets, and went to the performance page. The other 39 were grouped by cause into 25 entries, and each symptom and test was kept. Grouping fixes nothing, so the lower count is no gain. Two entries then left the list with a fix and its test. Three were added, for the mirror, the run on 1,000 nodes and a hang of the registry, so it ends with 26, and the target is missed.
 
 ## What the first reader found
 
