@@ -96,4 +96,4 @@ So the aims remain a trade. These settings took turns of 0.3 s, 16 times each, u
 | 0.65 | 3 | 272 + 56 | 6,170 | 3.73 | 6.0 |
 
 The rest of `bench`'s servers take about 185 ms a second for each node, so 4,000 appends a CPU-second need a sum of 440 here. Only the last two rows have that, and their p99 is over 5 ms.
-The release's spacing accounts for 4% of these threads' time, which is about half of what [the twentieth](../docs/performance.md#a-twentieth-of-hearthline) had lost since. The rest was not found.
+The release's spacing accounts for 4% of these threads' time, which is about half of what [the twentieth](runs/performance-before-0.4.0.md#a-twentieth-of-hearthline) had lost since. The rest was not found.

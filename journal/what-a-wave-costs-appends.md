@@ -114,7 +114,7 @@ The loops used 3 to 10% more at Hearthline's load. Three nodes at 150,000 append
 
 ### In turn with the release again
 
-**Both targets are still missed.** In [three whole runs](../docs/performance.md#a-twentieth-of-hearthline) the p99 was 7.9, 7.7 and 10.0, against limits of 6.7, 7.2 and 7.2. The release had 27.3, 19.8 and 9.9, and the first of those lost 3% to the host.
+**Both targets are still missed.** In [three whole runs](runs/performance-before-0.4.0.md#a-twentieth-of-hearthline) the p99 was 7.9, 7.7 and 10.0, against limits of 6.7, 7.2 and 7.2. The release had 27.3, 19.8 and 9.9, and the first of those lost 3% to the host.
 The stalls are gone: the slowest append took 55, and the p99.9 was 14 to 20. Nine tenths of the appends were at factor 3 after four tenths of the wave in two runs, and after six tenths in the third. The hot streams came later than the 22 s that their pace aims at. We suppose that feedback held them back.
 
 These runs hold all of that day's changes, the deliveries in rounds among them, so they do not show what the pace gains by itself. An append costs 11% more processor than in the release, where it was 7% before, and the compiler's flags are the likely cause of the rise.
