@@ -20,6 +20,21 @@ nearly every turn of a loop carries one message and pays for a wake-up, a packet
 
 The comparisons below describe the commits that they name, and times are in ms. The current figures are in [performance.md](../docs/performance.md).
 
+## The last code against 0.3.0
+
+`bin/streamlift bench` ran twice each, in turn, on a quiet 32-core machine. There was no time for a third pair, nor for the baseline `c4d59fe`. Every check held, and at most 0.3% was stolen.
+
+| | `124e66b5` | `8f5231ee` |
+|---|---|---|
+| the wave, s | 115.4, 115.1 | 48.6, 62.6 |
+| append p99 before; in it; after | 3.9, 3.4; 4.4, 4.6; 3.6, 3.4 | 4.1, 4.0; 7.5, 6.6; 3.7, 4.0 |
+| p99.9 in it; the slowest | 7.4, 8.3; 38, 43 | 16.8, 13.0; 35, 30 |
+| appends per server CPU-second | 2,633; 2,651 | 2,792; 2,547 |
+| the generator's lag p99 in the wave | 1.1, 1.1 | 1.6, 1.5 |
+
+`bench failover --streams 405000 --rate 150000 --seconds 14` ran twice between those, with 0.1% stolen and no failure. The first append's p99 was 295 and 264 after a kill, 389 and 360 after a pause, and 352 and 381 after a cut.
+At `1a843cfc` it had been 406, 330 and 270; 479, 281 and 283; and 684, 328 and 469. Two runs cannot show that such a miss has gone. **The p99 with no fault was 4.4 in the first run and 115 in the second, for no known reason.**
+
 ## 759a8ae9 against the first release and the baseline
 
 `bin/streamlift bench` ran on a 32-core machine that ran nothing else, with two commits in turn, the older first. Runs are in order, and every check held.
