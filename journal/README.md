@@ -2,6 +2,8 @@
 
 One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. The developers, reviewers and testers that the entries mention were language models.
 
+[The end of the growth round](end-of-the-growth-round.md) lists every target with its figure, and what is still open.
+
 ## Replication and waves
 
 - [A log with no index](log-without-an-index.md)
@@ -34,6 +36,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The first upgrade](first-upgrade.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Taking old releases out of the live code](old-releases.md)
+- [Numbering the releases, and an archive with no dead link](release-numbers.md)
 - [Backup and restore](backup.md)
 - [Backups in a bucket](backups-in-buckets.md)
 - [A mirror to a standby cluster](mirror.md)
@@ -60,7 +63,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Warming up for a wave](warming-up.md)
 - [The collector, on one core and at rest](collectors.md)
 - [Why the event loops stalled](loop-stalls.md)
-- [What a wave costs appends](what-a-wave-costs-appends.md)
+- [What a wave costs appends](what-a-wave-costs-appends.md), and [a wave on noisy hosts](noisy-hosts.md)
 - [The journal's flushes beside a wave](flushes-beside-a-wave.md), and [even background writes](even-writes.md)
 - [What a small machine is short of](small-machines.md)
 - [Where an append waits on separate machines](separate-machines.md)
@@ -141,6 +144,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Checking the rules with a model](model.md)
 - [Making the simulator able to fail](simulator.md)
 - [Running the tests side by side](quick-tests.md)
+- [Tests that fail only sometimes](flaky-tests.md)
 - [Planted bugs, and a second look at the checker](planted-bugs.md)
 - [Closing the gaps that the review found](stricter-checks.md)
 - [Models of six rules that had only tests](models-of-six-rules.md)
