@@ -2,7 +2,7 @@
 
 A model that wrote none of the product ran each check once, on a 32-core virtual machine that other work shared. It changed no limit, timing or seed. Every replay is named below.
 
-**No run showed a lost or altered event. But only the first promise check and the models were run whole**, since the cores did not suffice. The checks found a link that never came back and a node that halted, and both are fixed. One seed still fails. The last change to the product is 022472377.
+**No run showed a lost or altered event. But only the first promise check, the models and the planted bugs were run whole**, since the cores did not suffice. The checks found a link that never came back and a node that halted, and both are fixed. One seed still fails. The last change to the product is 022472377.
 
 ## Results
 
@@ -14,7 +14,12 @@ A model that wrote none of the product ran each check once, on a 32-core virtual
 | The same, the whole deck | 5f3b2447a | 1100203 | 10 | **No verdict.** It was stopped in its ninth episode, with no expectation unmet, since it would have taken two hours. |
 | The same, 20 other kinds of episode | e991628cd | 1100204 | 10 | **Failed** BACKUP, by the test's mistake. All else held, with 1.9 million acknowledged appends. |
 | The same without `--extended`, four kinds that harm a disk | e991628cd | 1100205 | 10 | Passed. |
-@@LATER@@
+| `bin/check-promises`, 46 episodes in two parts | 5ead2e4e8 | 1100102 | 5 each | **Broke** 12, 27, 29, 34, 35, 40, 57, 101 and 164, and nodes halted eight times. It also printed 6 and 25, by its own mistake. |
+| `bin/check-promises`, 39 episodes in four parts | 022472377 | 1100103 | 5 or 6 each | **Broke** 12, 34 and 164, with 80 late answers. No node halted. |
+| The simulator | 5ead2e4e8 | 1100001 to 1101000 | idle time | **Seed 1100725 failed.** |
+| | 022472377 | 1101001 to 1105000 | idle time | **Seed 1101177 failed.** |
+| `bin/planted-bugs`, in batches | 9877fd07f | from 1 | idle time | **Failed.** Of 121 bugs, 119 were noticed, one survived and one could not be hunted. |
+| Those two, with their patches mended | 022472377 | from 1 | idle time | Passed. |
 | `testing/spec/check` | 4a9c1e128 | | idle time | Passed, 404 of 404. |
 | The mirror's model, the only one that changed | 5ead2e4e8 | | idle time | Passed, 7 of 7. |
 | The customer's reproductions | d6f86414c, e8cada800 | | 10 | **Only 38 of 267 ran.** None showed its bug, and one gave no verdict. |
@@ -23,8 +28,8 @@ A model that wrote none of the product ran each check once, on a 32-core virtual
 
 - A whole fault run. Each lost disk costs an extended run a wait of up to four minutes in `stream recover`, and the deck has about twenty. `empty_disk` and `unmounted_volume` were never played. `clock_steps`, `old_disk`, `restart_after_crash`, `flipped_bits` and `replace_disk` were played only in the run that has no verdict.
 - A fault run, or a rolling upgrade, on the last commit. The upgrade from 0.3.0 ran under load, with `cluster finalize`, on 4a9c1e128 and 5ead2e4e8. It lost nothing, and broke only the promises of time below.
-- Most of the 20,000 seeds, and most of the customer's reproductions.
-- The storm of `backups_in_a_bucket`. Only its wrong key, its missing bucket and its prune were played.
+- 15,000 of the 20,000 seeds, and 229 of the customer's reproductions.
+- 147 of the promise check's 186 episodes on the last commit.
 - An erasure in a stream with an age limit, through a mirror. No test has that.
 
 ## The link that never came back
@@ -37,7 +42,7 @@ The second time, a heap dump of the peer showed a link that was neither open nor
 
 | failure | cause | now |
 |---|---|---|
-| On 5ead2e4e8 a node halted three times, and seed 1100725 failed. | A refund made a wave's work negative in `WavePace`. | 022472377 fixes it, and the seed passes there. |
+| On 5ead2e4e8 nodes halted eight times, and seed 1100725 failed. | A refund made a wave's work negative in `WavePace`. | 022472377 fixes it, and the seed passes there. |
 | **Seed 1101177** fails P9: a node is called proven while one of its replicas waits for two peers. | The replica had needed nobody until it voted to exclude an absent member, 0.6 ms before the checker asked it. So the wait comes from the exclusion, and not from the restart. The stream was empty. | **Open.** Whether the status or the check is wrong was not settled. |
 | BACKUP: three long streams differed from their restored copies. | The test compared raw bytes. In a second backup and restore from the same disks, 211 of 66,757 events differed, each only in the bit that marks it as undated. A restore sets that by design. | The test masks that bit. With it masked all were equal. The run was not repeated. |
 | The planted bug `deletes-without-closing` survived. | Its scenario no longer reaches it, probably because the other members now shut a late change out. | It names another scenario, and seed 15 catches it. |
@@ -45,11 +50,23 @@ The second time, a heap dump of the peer showed a link that was neither open nor
 | `failed-flush-is-trusted-after-a-restart` gave no verdict. | The flush that it means to fail succeeded. | **Why was not found.** |
 | A mirror made no sweep for two minutes after some faults. | It paused for nine times as long as the last sweep had taken, outages included. | Fixed before it was merged. |
 | A subscriber of a standby created a stream there at factor 1, in spite of `--factor 3`. | Tails could create streams on a standby. | They no longer can. |
-@@LATER2@@
+
+A planted bug with a scenario was given its seeds only if the scenario missed it. The unpatched tree passed the scenarios of four of the five batches, and seeds 1 to 208; the fifth batch was stopped before that step.
+
+## The later promise checks
+
+On the last commit, 21, 37, 38, 40, 51, 132, 149, 157, 167, 169 and 170 held. The late answers that were examined all came in the first seconds of a cluster's load. 5ead2e4e8 lacks only the fix of `WavePace`, and 69 and 166 held there. These broke there:
+
+| promise | cause |
+|---|---|
+| 27, and so 29, 35 and part of 57 | The halts. The check took those nodes for running. One halt held an episode up for twelve minutes, until its wave was cancelled by hand. |
+| 40, 101 and more of 12 and 34 | They came in the rolling upgrade, while a second cluster of ten processes was started twice on the same cores to examine the backup. The wave named two slow nodes. Cold nodes add to that, and the two causes were not told apart. |
+| The rest of 57 | In one part, cut-off nodes and the Node.js client, as below. The other part's cases were not traced. |
+| 6, 25 and one case of 27 | The check. A mirror's episode broke off, since it chose more links to cut than the standby had. That is mended. Each of the two conflicts named an end 40 events beyond the known one, which fits an append that was never recorded. |
 
 ## The promises that broke at 4a9c1e128
 
-The four parts made 3.4 million attempts to append on their main clusters. Each part kept its five cores about 85% busy, and the README asks for six. Promises 21, 37, 132 and 157, the flooding token, held.
+The four parts made 3.4 million attempts to append on their main clusters. Each part kept its five cores about 85% busy, and the README asks for six. Builds and other trials shared some of them for a few minutes. Promises 21, 37, 132 and 157, the flooding token, held.
 
 | promise | what happened | cause |
 |---|---|---|
