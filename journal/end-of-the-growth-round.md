@@ -52,7 +52,7 @@ A figure with a star is of an earlier build of this round.
 | HTTP appends; gRPC appends; HTTP deliveries, for a CPU-second | 8,000; 8,000; 60,000 | 4,400 to 9,600; 7,100 to 10,500; 28,000 to 41,000\* | met only with several callers; missed |
 | **The house** | | | |
 | `bin/test --fast` on 32 cores; on two | 2; 5 minutes | 89 s; 505 s\* | met; missed |
-| Known issues | At most 20 | 26 | missed |
+| Known issues | At most 20 | 27 | missed |
 
 ## What is open, worst first
 
@@ -66,5 +66,5 @@ We know of no fault that loses an acknowledged event.
 6. **Three guarantees are narrower than the customer's list allows.** A half-restored stream takes no append. A checked position is right only while an event is kept there. A bare one may be told "lost" after a recovery or a restore, and not only after a salvage.
 7. **Cold nodes answer HTTP in 2 to 4 s on busy cores**, which breaks the promise check's limits on time. A node's warm-up covers neither HTTP nor gRPC.
 8. **Tests on crowded cores.** Four timed out or missed a limit while the machine was several times overloaded, and `OperatorReportsTest`, `SmallHeapTest`, `BadInputTest` and `SavedCopiesTest` [once failed there](flaky-tests.md) with no proven cause.
-9. **The last check was not whole.** The promise check and the models ran whole only before the last changes. No whole fault run was played, and most of the 20,000 seeds and of the customer's reproductions did not run.
+9. **The last check was not whole.** The promise check and the models ran whole only before the last changes. No whole fault run was played. Of 20,000 seeds, 4,000 ran on the last code, and 38 of the customer's 267 reproductions ran at all.
 10. **Few gains were timed by themselves.** Most figures compare bundles of changes, and each entry says so. One failover run had a p99 of 115 before any fault, for no known reason.
