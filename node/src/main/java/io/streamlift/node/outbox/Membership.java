@@ -49,6 +49,11 @@ public final class Membership {
         return clusterVersion >= ClusterVersion.FOURTH;
     }
 
+    /** Whether every server follows the rules that came after the fourth release. A file must also wait for the identity's flush. */
+    public boolean hasFifthVersion() {
+        return clusterVersion >= ClusterVersion.FIFTH;
+    }
+
     public int clusterVersion() {
         return clusterVersion;
     }

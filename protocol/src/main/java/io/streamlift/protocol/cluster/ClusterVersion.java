@@ -21,8 +21,11 @@ public final class ClusterVersion {
     /** That of 0.4.0. It holds every rule, message and format that differs from those of the third release. */
     public static final int FOURTH = 4;
 
+    /** That of 0.5.0. It holds every rule, message and format that differs from those of the fourth release. */
+    public static final int FIFTH = 5;
+
     /** The newest that this build knows. A new cluster begins with it. */
-    public static final int CURRENT = FOURTH;
+    public static final int CURRENT = FIFTH;
 
     public static final VersionRange SERVED = VersionRange.ofBuild(CURRENT);
 

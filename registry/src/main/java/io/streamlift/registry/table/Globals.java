@@ -79,6 +79,11 @@ public final class Globals {
         return clusterVersion >= ClusterVersion.FOURTH;
     }
 
+    /** Whether the rules that came after the fourth release apply. */
+    public boolean hasFifthVersion() {
+        return clusterVersion >= ClusterVersion.FIFTH;
+    }
+
     private void read(WireReader in) {
         int format = in.u8();
         if (format != FORMAT) {
