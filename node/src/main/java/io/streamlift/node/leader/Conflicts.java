@@ -114,6 +114,10 @@ final class Conflicts {
                     refuseReusedIds();
                     return;
                 }
+                if (byContent && stored.isErased(theirs) && !own.isErased(at)) {
+                    refuseErasedId();
+                    return;
+                }
                 // A true retry expects no stream too, and tracing may have changed its metadata.
                 if (byContent
                         && !(expected == 0
@@ -133,6 +137,14 @@ final class Conflicts {
 
     private void conflict() {
         call.answer(new Response.WrongPosition(call.id(), end));
+    }
+
+    /** Only its content could show that the append is a retry, and that of the stored event is gone. A true retry may expect no stream. */
+    private void refuseErasedId() {
+        call.fail(
+                expected == 0 ? ErrorCode.UNKNOWN : ErrorCode.INVALID,
+                "an erased event of the append at position " + suspect
+                        + " had one of these ids, and may have had other content; give each new event an id of its own");
     }
 
     private void refuseReusedIds() {

@@ -14,6 +14,7 @@ import io.streamlift.sim.check.Append;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,12 +66,51 @@ class ReusedIdTest {
                 .isEqualTo(new Response.Appended(1, 2, 3));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"paid", "RESERVED"})
+    void isRefusedIfTheEarlierEventHasBeenErased(String data) {
+        eraseTheLast();
+
+        Response answer = append(3, EventBlock.of(List.of(first, withData(last, data))));
+
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID));
+        assertThat(append(0, EventBlock.of(List.of(first, last))))
+                .as("the true retry")
+                .isEqualTo(new Response.Appended(1, 0, 2));
+    }
+
+    @Test
+    void isNotAcknowledgedIfThatWasErasedAndDeletedAndItExpectsNoStream() {
+        eraseTheLast();
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+
+        assertThat(append(0, EventBlock.of(List.of(first, withData(last, "RESERVED")))))
+                .isInstanceOf(Response.Failure.class);
+    }
+
+    private void eraseTheLast() {
+        var erasure = stream.history().prepareErasure(new UUID(1, 1), 1);
+        assertThat(cluster.await(cluster.node("a").door().append(stream, erasure, true)))
+                .isInstanceOf(Response.Appended.class);
+    }
+
+    private static Event withData(Event event, String data) {
+        return new Event(event.id(), event.type(), event.metadata(), data.getBytes(UTF_8), event.json());
+    }
+
     private Response appendAtTheEnd(Event... events) {
+        return append(2, EventBlock.of(List.of(events)));
+    }
+
+    private Response append(long expected, EventBlock events) {
         CompletableFuture<Response> answer = new CompletableFuture<>();
         cluster.node("a")
                 .door()
                 .connect(answer::complete)
-                .accept(List.of(new Request.Append(1, stream.name(), 0, true, 2, EventBlock.of(List.of(events)))));
+                .accept(List.of(new Request.Append(1, stream.name(), 0, true, expected, events)));
         return cluster.await(answer);
     }
 }
