@@ -58,7 +58,7 @@ public final class Subscription extends Call {
         }
     }
 
-    /** Gives an open subscription to another source, which goes on where the last one was. */
+    /** Gives it to a source, which is told when it ends. If it is open, that goes on where the last one was. */
     public void moveTo(Source by) {
         source = by;
     }
@@ -76,9 +76,8 @@ public final class Subscription extends Call {
     }
 
     /** Holds it unopened while the event before its start is read. */
-    public void awaitLastEvent(Source by) {
+    public void awaitLastEvent() {
         leaveQueue();
-        source = by;
     }
 
     /** The position of the event that its client was last given, or -1. */

@@ -57,7 +57,9 @@ final class Tails implements Subscription.Source {
             subscription.discard();
             return;
         }
+        // It is told of its source as it joins the list, so that it leaves the list however it ends.
         subscriptions.add(subscription);
+        subscription.moveTo(this);
         long last = subscription.lastEventPosition();
         if (last >= expiry.firstKept() && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
@@ -106,7 +108,7 @@ final class Tails implements Subscription.Source {
 
     /** A forced recovery or an old disk may have given the positions that the subscriber has seen to other events. */
     private void openIfItFollows(Subscription subscription, long last) {
-        subscription.awaitLastEvent(this);
+        subscription.awaitLastEvent();
         read(subscription, last, last + 1, 1, () -> isStillOpening(subscription), events -> {
             if (last < expiry.firstKept()) {
                 openUncompared(subscription);

@@ -1,10 +1,13 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.Checkpoint;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.LastEvent;
+import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.cluster.SimClient;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -95,6 +99,28 @@ class CheckedTailTest {
                 + (responses.getLast() instanceof Response.Delivery last
                         ? last.firstPosition() + last.events().count()
                         : from.nextPosition());
+    }
+
+    @Test
+    void tailsThatAreToldLostLeaveNothingBehind() {
+        SimulatedCluster cluster = SimulatedCluster.of(1, "a");
+        SimStream stream = cluster.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        List<Response> answers = new ArrayList<>();
+        var connection = cluster.node("a").door().connect(answers::add);
+        int tails = 2_000;
+
+        for (int id = 1; id <= tails; id++) {
+            connection.accept(
+                    List.of(new Request.Subscribe(id, stream.name(), 0, true, 1, 1 << 10, false, false, null, 0, 7)));
+            cluster.runFor(ofMillis(5));
+        }
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(answers)
+                .filteredOn(answer -> answer instanceof Response.Failure failure && failure.code() == ErrorCode.LOST)
+                .hasSize(tails);
+        assertThat(cluster.node("a").stats().getOrDefault("cached_bytes", 0L)).isLessThan(16L * tails);
     }
 
     private static void appendSome(SimStream stream, SplittableRandom random) {
