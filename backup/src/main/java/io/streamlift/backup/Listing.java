@@ -3,8 +3,7 @@ package io.streamlift.backup;
 import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.protocol.feed.FeedSetting;
-import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.cluster.InternalStreams;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -19,7 +18,7 @@ public final class Listing {
 
     /** Whether neither a feed nor a mirror keeps the stream for itself. No other is backed up, exported or mirrored. */
     public static boolean isOfApplications(StreamName stream) {
-        return !FeedSetting.isMadeByAFeed(stream) && !Standby.owns(stream);
+        return !InternalStreams.contains(stream);
     }
 
     static Stream<StreamEntry> under(StreamliftClient client, String prefix) {

@@ -3,6 +3,7 @@ package io.streamlift.backup.format;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RetentionDefault;
+import io.streamlift.protocol.registry.StoredPrefixes;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -23,6 +24,13 @@ public record SavedSettings(
         @Nullable List<TokenInfo> tokens,
         long tokensMillis) {
     public static final SavedSettings NONE = new SavedSettings(0, 0, List.of(), List.of(), null, 0);
+
+    /** A wave of release 0.4.0 could leave a default under a prefix that no name has. It applies to no stream, and no cluster takes it now. */
+    public SavedSettings {
+        factors = factors.stream()
+                .filter(each -> StoredPrefixes.problemWith(each.prefix()) == null)
+                .toList();
+    }
 
     public static SavedSettings read(WireReader in) {
         return new SavedSettings(

@@ -26,9 +26,6 @@ public record FeedSetting(long id, int partitions) {
     /** Three days, as in {@code feed enable}. */
     public static final long DEFAULT_KEEP_MILLIS = 3 * 24 * 3_600_000L;
 
-    /** Of the feed's own streams, in a cluster that has so many nodes. */
-    public static final int FACTOR = 3;
-
     /** Begins the name of each of the feed's own streams. These are never announced. */
     public static final String PREFIX = "$feed/";
 
@@ -80,13 +77,18 @@ public record FeedSetting(long id, int partitions) {
         return stream.slot() % partitions;
     }
 
+    /** Begins the names of this feed's streams, and not those of an earlier feed. */
+    public String ownPrefix() {
+        return PREFIX + id + "/";
+    }
+
     public StreamName partition(int index) {
-        return StreamName.of(PREFIX + id + "/" + index);
+        return StreamName.of(ownPrefix() + index);
     }
 
     /** The stream that says which collector is at work. */
     public StreamName collectorLease() {
-        return StreamName.of(PREFIX + id + "/collector");
+        return StreamName.of(ownPrefix() + "collector");
     }
 
     /** The stream that says which worker of the group has the partition, and how far it has got. */
@@ -100,6 +102,6 @@ public record FeedSetting(long id, int partitions) {
     }
 
     public String groupsPrefix() {
-        return PREFIX + id + "/groups/";
+        return ownPrefix() + "groups/";
     }
 }

@@ -41,8 +41,14 @@ public final class RequestLimits {
 
     private RequestLimits() {}
 
-    /** A sentence that names the limit which the request exceeds, or null. It never repeats the oversized value. */
+    /** A sentence that names the limit which the request exceeds, or its bad prefix, or null. It never repeats the value. */
     public static @Nullable String problemWith(RegistryRequest request) {
+        String problem = problemWithSize(request);
+        return problem != null ? problem : StoredPrefixes.problemWith(request);
+    }
+
+    /** As {@link #problemWith}, without the check of {@link StoredPrefixes}. */
+    public static @Nullable String problemWithSize(RegistryRequest request) {
         try {
             if (request instanceof NodeRequest.Change change) {
                 atMost(change.changes().size(), MAX_STREAMS, "changes in one request");
@@ -59,7 +65,7 @@ public final class RequestLimits {
         }
     }
 
-    /** As {@link #problemWith}, for a request whose size has been checked already. */
+    /** As {@link #problemWithSize}, for a request whose size has been checked already. */
     public static @Nullable String problemWithFields(RegistryRequest request) {
         try {
             checkFields(request);

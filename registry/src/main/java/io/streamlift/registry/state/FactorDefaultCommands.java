@@ -24,46 +24,58 @@ record FactorDefaultCommands(Tables tables) {
         require(tables.globals.hasFourthVersion(), "a prefix can have a default factor only after 'cluster finalize'");
         // An empty one would most likely come from a script's unset variable.
         require(!prefix.isEmpty(), "the prefix is empty; leave it out to set the whole cluster's default factor");
-        TokenCommands.requirePrefix(prefix);
+        if (!tables.globals.hasFifthVersion()) {
+            TokenCommands.requirePrefix(prefix);
+        }
         if (wanted.factor() == FactorDefault.INHERIT) {
             require(tables.factorDefaults.has(prefix), "there is no default factor with the prefix '" + prefix + "'");
             tables.factorDefaults.remove(prefix);
             return new RegistryReply.Done("new streams under '" + prefix + "' have no default factor of their own");
         }
         Rejection.requireFactor(wanted.factor(), Math.max(1, tables.nodes.countLasting()));
-        requireRoom(prefix, wanted.delegate(), "remove one");
+        requireRoom(prefix, wanted.delegate(), 1, "remove one");
         tables.factorDefaults.set(wanted);
         return new RegistryReply.Done("new streams under '" + prefix + "' start at factor " + wanted.factor());
     }
 
-    /** A wave over a prefix that has defaults takes their place, so it needs no more room. */
+    /**
+     * A wave over a prefix that has defaults takes their place, so it may start when the table is full. It may not when that is overfull,
+     * since a default that is set again during the wave stays beside the wave's.
+     */
     void requireRoomFor(WaveSpec spec) {
         String prefix = spec.selection().prefix();
-        if (tables.globals.hasFourthVersion()
-                && spec.setsDefault()
-                && !prefix.isEmpty()
-                && tables.factorDefaults.ofPrefixes().stream()
-                        .noneMatch(each -> each.prefix().startsWith(prefix))) {
-            requireRoom(prefix, spec.delegate(), "remove one, or start the wave for existing streams only");
+        if (tables.globals.hasFourthVersion() && spec.setsDefault() && !prefix.isEmpty()) {
+            boolean replaces = tables.factorDefaults.ofPrefixes().stream()
+                    .anyMatch(each -> each.prefix().startsWith(prefix));
+            if (!replaces || (tables.globals.hasFifthVersion() && spec.isDelegated())) {
+                requireRoom(
+                        prefix,
+                        spec.delegate(),
+                        replaces ? 0 : 1,
+                        "remove one, or start the wave for existing streams only");
+            }
         }
     }
 
-    private void requireRoom(String prefix, long delegate, String advice) {
+    /** Before a drain. The operator of a prefix must not be able to forbid one, so its defaults fall to the nodes that are left. */
+    void lowerDelegatedTo(int factor) {
+        tables.factorDefaults.ofPrefixes().stream()
+                .filter(each -> each.delegate() != 0 && each.factor() > factor)
+                .forEach(each -> tables.factorDefaults.set(new FactorDefault(each.prefix(), factor, each.delegate())));
+    }
+
+    private void requireRoom(String prefix, long delegate, int added, String advice) {
         if (tables.factorDefaults.has(prefix)) {
             return;
         }
         List<FactorDefault> all = tables.factorDefaults.ofPrefixes();
-        require(all.size() < MAX_DEFAULTS, MAX_DEFAULTS + " prefixes have a default factor already; " + advice);
         require(
-                delegate == 0
-                        || (all.stream()
-                                                .filter(each -> each.delegate() == delegate)
-                                                .count()
-                                        < MAX_OF_ONE_TOKEN
-                                && all.stream()
-                                                .filter(each -> each.delegate() != 0)
-                                                .count()
-                                        < MAX_OF_ALL_TOKENS),
+                all.size() + added <= MAX_DEFAULTS,
+                MAX_DEFAULTS + " prefixes have a default factor already; " + advice);
+        long own = all.stream().filter(each -> each.delegate() == delegate).count();
+        long ofTokens = all.stream().filter(each -> each.delegate() != 0).count();
+        require(
+                delegate == 0 || (own + added <= MAX_OF_ONE_TOKEN && ofTokens + added <= MAX_OF_ALL_TOKENS),
                 "a token may give " + MAX_OF_ONE_TOKEN + " prefixes a default factor, and all tokens "
                         + MAX_OF_ALL_TOKENS + "; " + advice);
     }

@@ -6,7 +6,9 @@ import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
 import java.util.List;
@@ -23,15 +25,7 @@ final class FeedCommands {
         this.tables = tables;
     }
 
-    /** The factor of the feed's own streams, whatever the default. */
-    static int factorIn(Tables tables) {
-        long nodes = tables.nodes.all().stream()
-                .filter(node -> !node.isRetired() && !node.draining)
-                .count();
-        return Math.clamp(nodes, 1, FeedSetting.FACTOR);
-    }
-
-    RegistryReply.Feed enable(AdminRequest.EnableFeed request, RecordChanges changes, ClusterReports reports) {
+    RegistryReply.Feed enable(AdminRequest.EnableFeed request, RecordChanges changes) {
         Rejection.require(
                 tables.globals.hasFourthVersion(),
                 "the feed needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`");
@@ -48,20 +42,23 @@ final class FeedCommands {
                     "the feed is on already, with other settings. Disable it first, which ends every group");
             return status();
         }
-        var owned = new AdminRequest.ListByPrefix(FeedSetting.PREFIX, null, 1, true);
         Rejection.require(
-                old.id() != 0 || reports.listByPrefix(owned).streams().isEmpty(),
+                old.id() != 0 || !hasAny(FeedSetting.PREFIX, !tables.globals.hasFifthVersion()),
                 "the feed needs the names under " + FeedSetting.PREFIX + ", and an application has streams there");
         FeedSetting setting = new FeedSetting(nextId(), request.partitions());
         Retention retention = new Retention(0, request.keepMillis(), Retention.UNLIMITED, false);
         List<NewStream> partitions = IntStream.range(0, setting.partitions())
-                .mapToObj(index -> new NewStream(setting.partition(index), factorIn(tables), retention))
+                .mapToObj(index ->
+                        new NewStream(setting.partition(index), InternalStreamGrowth.factorIn(tables), retention))
                 .toList();
         Rejection.require(
                 partitions.stream()
                         .noneMatch(each ->
                                 tables.records.current(each.stream()).record().exists()),
                 "an application has made a stream with the name of a partition. Try again");
+        Rejection.require(
+                !tables.globals.hasFifthVersion() || !hasAny(setting.ownPrefix(), true),
+                "an application has made a stream under " + setting.ownPrefix() + ". Try again");
         // First, so that a wave which is running knows them for the feed's.
         tables.feed.set(setting);
         changes.create(partitions);
@@ -88,6 +85,19 @@ final class FeedCommands {
                         .map(NodeEntry::name)
                         .toList(),
                 tables.feed.vouches());
+    }
+
+    /** The record of a stream that is deleted for good is never removed, so it must not forbid the feed for ever. */
+    private boolean hasAny(String prefix, boolean withDeleted) {
+        boolean[] isFound = {false};
+        StreamName last = null;
+        do {
+            last = tables.records.scan(NameRange.ofPrefix(prefix).after(last), (_, row) -> {
+                isFound[0] = withDeleted || !row.record().retention().deleted();
+                return !isFound[0];
+            });
+        } while (last != null && !isFound[0]);
+        return isFound[0];
     }
 
     /** One command may hold several changes. */

@@ -206,7 +206,8 @@ final class RebuildCommands {
         FeedSetting feed = tables.feed.setting();
         Retention retention = new Retention(0, open.feedKeepMillis(), Retention.UNLIMITED, false);
         var _ = changes.create(IntStream.range(0, feed.partitions())
-                .mapToObj(index -> new NewStream(feed.partition(index), FeedCommands.factorIn(tables), retention))
+                .mapToObj(
+                        index -> new NewStream(feed.partition(index), InternalStreamGrowth.factorIn(tables), retention))
                 .toList());
         // The cluster's new id has fenced the retired, so no recovery and no revocation need wait for them.
         nodes.all().stream()

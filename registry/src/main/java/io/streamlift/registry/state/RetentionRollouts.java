@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.InternalStreams;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -93,8 +94,12 @@ final class RetentionRollouts {
         public boolean visit(StreamName stream, Row row) {
             StreamRecord record = row.record();
             Retention owed = tables.retentionDefaults.owedTo(stream, row);
-            // The change would make a move start again.
-            if (owed != null && !record.isMoving() && (helps || record.quorum().first(tables.nodes::isUp) == node)) {
+            // The change would make a move start again. Before the fifth version, a rollout waits for the internal
+            // streams until then.
+            if (owed != null
+                    && !record.isMoving()
+                    && !InternalStreams.contains(stream)
+                    && (helps || record.quorum().first(tables.nodes::isUp) == node)) {
                 found.add(new RecordChange.Retain(stream, record.epoch(), owed));
             }
             return ++rows < RecordTable.SCAN_ROWS && found.size() < PAGE;

@@ -7,7 +7,7 @@ import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.registry.AdminRequest.CreateToken;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Tokens;
-import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.protocol.registry.StoredPrefixes;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TokenTable;
@@ -137,13 +137,11 @@ final class TokenCommands {
         return token;
     }
 
+    /** For the logs of earlier versions, which checked only some prefixes, each in its turn. {@link Registry} now checks them all first. */
     static void requirePrefix(String prefix) {
-        try {
-            if (!prefix.isEmpty()) {
-                var _ = StreamName.of(prefix);
-            }
-        } catch (IllegalArgumentException e) {
-            throw new Rejection("a prefix must be the start of a name, and " + e.getMessage());
+        String problem = StoredPrefixes.problemWith(prefix);
+        if (problem != null) {
+            throw new Rejection(problem);
         }
     }
 }

@@ -100,6 +100,7 @@ final class WaveCommands {
                     starved.and(wave -> !wave.spec().isDelegated()), "would have fewer nodes left than its factor");
             // The admin of a prefix must not be able to forbid a drain.
             waves.active().stream().filter(starved).forEach(wave -> waves.setState(wave, State.CANCELLED));
+            new FactorDefaultCommands(tables).lowerDelegatedTo((int) others);
             lifecycle.setDraining(node.id(), true);
             WaveSpec spec = WaveSpec.of(Selection.ofNode(node.name()), 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.DRAIN, spec, node.id());
@@ -142,11 +143,14 @@ final class WaveCommands {
         return once(request.token(), Kind.REBALANCE, 0, () -> {
             requireCap(request.capBytesPerSecond());
             requireNoActive(wave -> wave.kind() == Kind.REBALANCE, "is already rebalancing");
+            Predicate<Wave> contrary = wave -> !wave.spec().onto().isEmpty();
             requireNoActive(
-                    wave -> !wave.spec().onto().isEmpty(),
+                    contrary.and(wave -> !wave.spec().isDelegated() || !tables.globals.hasFifthVersion()),
                     "moves streams onto chosen nodes, which a rebalance would undo");
             require(!nodes.placement().accepting().isEmpty(), "no node is up and has room");
             requireEveryZone();
+            // Nor must the admin of a prefix be able to forbid a rebalance.
+            waves.active().stream().filter(contrary).forEach(wave -> waves.setState(wave, State.CANCELLED));
             lifecycle.spreadSlots();
             WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, 0).withCap(request.capBytesPerSecond());
             return waves.start(request.token(), Kind.REBALANCE, spec, NodeList.NOBODY);

@@ -43,9 +43,11 @@ public final class FactorDefaultTable {
         return all().min(Comparator.comparingInt(FactorDefault::factor)).orElseThrow();
     }
 
-    /** The whole cluster's, unless a prefix has a higher. */
+    /** The whole cluster's, unless a prefix has a higher. Since the fifth version, those that a prefix's own operator set do not count. */
     public FactorDefault highest() {
-        return all().max(Comparator.comparingInt(FactorDefault::factor)).orElseThrow();
+        return all().filter(each -> each.delegate() == 0 || !globals.hasFifthVersion())
+                .max(Comparator.comparingInt(FactorDefault::factor))
+                .orElseThrow();
     }
 
     public boolean has(String prefix) {

@@ -50,7 +50,8 @@ public final class Meta {
         /** Not loaded at start: see {@link AuditTable}. */
         AUDIT_ENTRY,
         AUDIT_SENDER,
-        GOOD_BACKUP
+        GOOD_BACKUP,
+        INTERNAL_FACTOR
     }
 
     private final KeyValueStore store;

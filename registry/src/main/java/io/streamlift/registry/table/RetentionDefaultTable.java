@@ -1,5 +1,6 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.InternalStreams;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.RetentionRollout;
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 /** The limits of new streams, by prefix, and their rollouts to existing streams. The defaults change seldom, so all are one row. */
 public final class RetentionDefaultTable {
     private final Meta meta;
+    private final Globals globals;
     private final NavigableMap<String, RetentionDefault> byPrefix = new TreeMap<>();
     private final NavigableMap<String, RetentionRollout> rollouts = new TreeMap<>();
     private long version;
     private long latestRollout;
 
-    RetentionDefaultTable(Meta meta) {
+    RetentionDefaultTable(Meta meta, Globals globals) {
         this.meta = meta;
+        this.globals = globals;
         meta.load(Meta.Kind.RETENTION_DEFAULTS, in -> {
             version = in.varlong();
             in.list(RetentionDefault::read).forEach(each -> byPrefix.put(each.prefix(), each));
@@ -76,9 +79,11 @@ public final class RetentionDefaultTable {
         return wanted.equals(present) && row.rollout() != Row.UNCONFIRMED_ROLLOUT ? null : wanted;
     }
 
-    /** That of the longest prefix which the name has. */
+    /** That of the longest prefix which the name has. An internal stream has none, since its owner depends on its limits. */
     private @Nullable RetentionDefault of(StreamName stream) {
-        return Prefixes.longestOf(stream, byPrefix);
+        return globals.hasFifthVersion() && InternalStreams.contains(stream)
+                ? null
+                : Prefixes.longestOf(stream, byPrefix);
     }
 
     public void put(RetentionDefault wanted) {

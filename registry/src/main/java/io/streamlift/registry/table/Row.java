@@ -16,7 +16,7 @@ import java.util.List;
  * @param chosen if two members share a zone because a wave was told to move it onto them, the number of that wave's list of nodes; or 0
  * @param mover the wave that began the move that is under way, or 0
  * @param leftOn the nodes that the record has left out, and that had not dropped their copies when it last changed
- * @param owedFactor the factor that a recovery or an exclusion took from the stream, and that repair has yet to give back; or 0
+ * @param owedFactor the factor that the stream was given, if a recovery, an exclusion or a lack of nodes has left it with less; or 0. Repair grows it
  * @param rollout the rollout of a default for retention during which its limits were last set, and which leaves it alone from then on; or 0
  */
 public record Row(

@@ -31,6 +31,7 @@ public final class Tables {
     public final RestoredPrefixes salvagedPrefixes;
 
     public final FeedTable feed;
+    public final InternalFactorTable internalFactor;
     public final RebuildTable rebuild;
 
     /** How many records there are of each shape. */
@@ -52,13 +53,14 @@ public final class Tables {
         certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);
         metadata = new MetadataTable(meta, globals);
-        retentionDefaults = new RetentionDefaultTable(meta);
+        retentionDefaults = new RetentionDefaultTable(meta, globals);
         factorDefaults = new FactorDefaultTable(meta, globals);
         audit = new AuditTable(meta);
         backups = new BackupTable(meta);
         restoredPrefixes = new RestoredPrefixes(meta, Meta.Kind.RESTORED_PREFIXES);
         salvagedPrefixes = new RestoredPrefixes(meta, Meta.Kind.SALVAGED_PREFIXES);
         feed = new FeedTable(meta);
+        internalFactor = new InternalFactorTable(meta);
         rebuild = new RebuildTable(meta);
     }
 

@@ -15,6 +15,9 @@ import java.util.function.IntPredicate;
  * quorum, so a target holds only nodes that are up. Made for one query and thrown away.
  */
 final class Targets {
+    /** The lowest at which a stream survives a lost disk by itself. */
+    private static final int SAFE_FACTOR = 3;
+
     private final NodeTable nodes;
     private final Zones zones;
     private final Placement anywhere;
@@ -124,14 +127,22 @@ final class Targets {
     }
 
     private boolean canRegrow(Shape shape) {
-        return shape.quorum().all(nodes::isUp) && anywhere.canExtend(shape.quorum(), shape.owedFactor());
+        return shape.quorum().all(nodes::isUp) && anywhere.canExtend(shape.quorum(), nextFactor(shape));
+    }
+
+    /** The owed factor. With too few nodes for that, a stream that one lost disk would stop is still given a third replica. */
+    private int nextFactor(Shape shape) {
+        boolean settles = nodes.hasFifthVersion()
+                && shape.quorum().size() < SAFE_FACTOR
+                && !anywhere.canExtend(shape.quorum(), shape.owedFactor());
+        return settles ? Math.min(SAFE_FACTOR, shape.owedFactor()) : shape.owedFactor();
     }
 
     /** One node may have been given every recovered stream, and every slot too, and must not lead them all. */
     private NodeList regrow(StreamName stream, Shape shape) {
         int slot = stream.slot();
         return Placement.withSpreadLeader(
-                anywhere.extend(shape.quorum(), shape.owedFactor(), nodes.slot(slot), slot), slot);
+                anywhere.extend(shape.quorum(), nextFactor(shape), nodes.slot(slot), slot), slot);
     }
 
     boolean canAdvance(Wave wave, NodeList quorum) {

@@ -1,8 +1,10 @@
 package io.streamlift.registry.work;
 
+import io.streamlift.protocol.cluster.InternalStreams;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;
@@ -86,6 +88,9 @@ public final class Wave {
     /** Whether new streams get its factor once it has ended by itself. Never so for one that began before the fourth cluster version. */
     boolean setsDefault;
 
+    /** Whether it began at the fifth cluster version or later. What a wave selects must not change while it runs. */
+    boolean knowsTheStandby;
+
     /** It has ended, but moves that it began may still be under way. */
     boolean windingDown;
 
@@ -147,7 +152,10 @@ public final class Wave {
      * and go, and the counters stay right.
      */
     boolean selects(StreamName stream, Row row) {
-        if (row.born() > endRank || !range.contains(stream) || (feed.owns(stream) && sparesTheFeed())) {
+        if (row.born() > endRank
+                || !range.contains(stream)
+                || (feed.owns(stream) && sparesTheFeed())
+                || (Standby.owns(stream) && sparesTheStandby())) {
             return false;
         }
         return spec.selection().node() == null
@@ -156,11 +164,19 @@ public final class Wave {
                 || (row.changed() <= endRank && listsItsNode(row.record().quorum()));
     }
 
-    /** One lost disk must not end the feed, so only a wave that names its streams takes them below their factor. */
     boolean sparesTheFeed() {
+        return sparesInternal(FeedSetting.PREFIX);
+    }
+
+    boolean sparesTheStandby() {
+        return knowsTheStandby && sparesInternal(Standby.PREFIX);
+    }
+
+    /** One lost disk must not end the feed or forbid a promotion, so only a wave that names internal streams takes them below their factor. */
+    private boolean sparesInternal(String prefix) {
         return kind == Kind.UPGRADE
-                && spec.factor() < FeedSetting.FACTOR
-                && !spec.selection().prefix().startsWith(FeedSetting.PREFIX);
+                && spec.factor() < InternalStreams.FACTOR
+                && !spec.selection().prefix().startsWith(prefix);
     }
 
     /** Whether the quorum has the node by which the wave selects. */
@@ -251,6 +267,7 @@ public final class Wave {
         wave.sweepsNode = in.hasMore() && in.bool();
         wave.moved = in.hasMore() ? in.fixed64() : UNCOUNTED;
         wave.setsDefault = in.hasMore() && in.bool();
+        wave.knowsTheStandby = in.hasMore() && in.bool();
         return wave;
     }
 
@@ -280,7 +297,10 @@ public final class Wave {
         if (moved != UNCOUNTED) {
             out.fixed64(moved);
         }
-        if (setsDefault) {
+        if (setsDefault || knowsTheStandby) {
+            out.bool(setsDefault);
+        }
+        if (knowsTheStandby) {
             out.bool(true);
         }
     }

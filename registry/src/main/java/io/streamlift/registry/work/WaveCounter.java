@@ -1,5 +1,6 @@
 package io.streamlift.registry.work;
 
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.stream.StreamName;
@@ -65,7 +66,11 @@ final class WaveCounter {
     }
 
     private boolean sparesAny(Wave upgrade) {
-        return upgrade.sparesTheFeed() && tables.feed.setting().id() != 0;
+        return (upgrade.sparesTheFeed() && tables.feed.setting().id() != 0)
+                || (upgrade.sparesTheStandby()
+                        && Standby.STREAMS.stream()
+                                .anyMatch(each ->
+                                        tables.records.current(each).record().exists()));
     }
 
     /** Has the active waves that pass the test count afresh. */
@@ -124,7 +129,9 @@ final class WaveCounter {
         NameRange rest = wave.range.after(wave.sweptTo);
         RecordTable.Visitor visitor = (stream, row) -> {
             if (wave.awaitsSweep(stream, row)) {
-                count(wave, stream, amend(stream, row), 1);
+                // A stream that is where a wave wants it has no change of record at which to note that wave's
+                // decisions.
+                count(wave, stream, waves.amend(stream, row, row), 1);
             }
             return true;
         };
@@ -146,23 +153,11 @@ final class WaveCounter {
         return firsts.stream().toArray();
     }
 
-    /** Whether {@link #amend} may change a row, if the upgrade has every stream. */
+    /** Whether {@link Waves#amend} may change a row, if the upgrade has every stream. */
     private boolean wouldAmendAny(Wave upgrade) {
         return tables.census.sum(shape ->
                         shape.owedFactor() != 0 || shape.chosen() != waves.choiceFor(upgrade.chosen, shape.quorum()))
                 > 0;
-    }
-
-    /** A stream that is where a wave wants it has no change of record at which to note that wave's choice of nodes. */
-    private Row amend(StreamName stream, Row before) {
-        Row after = waves.withDecisions(stream, before);
-        if (after.chosen() != before.chosen() || after.owedFactor() != before.owedFactor()) {
-            tables.records.amend(stream, after);
-            tables.census.add(Shape.of(before), -1);
-            tables.census.add(Shape.of(after), 1);
-            changed(stream, before, after);
-        }
-        return after;
     }
 
     private void count(Wave wave, StreamName stream, Row row, int sign) {

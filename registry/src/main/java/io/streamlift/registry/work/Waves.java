@@ -152,6 +152,7 @@ public final class Waves {
     public Wave start(UUID token, Kind kind, WaveSpec spec, int drained) {
         Wave wave =
                 new Wave(++tables.globals.lastWaveId, token, kind, spec, drained, tables.globals.wallMillis, tables);
+        wave.knowsTheStandby = tables.globals.hasFifthVersion();
         if (kind == Kind.DRAIN) {
             wave.counted = true;
             wave.selected = backlog.remaining(wave);
@@ -289,12 +290,31 @@ public final class Waves {
         return withChoice(stream, withOwedFactor(stream, row));
     }
 
-    /** An upgrade's factor replaces the one that a recovered stream had. */
+    /**
+     * An upgrade's factor replaces the one that the stream is owed, but only once the stream has that factor or the upgrade has ended by
+     * itself. Until then it may be cancelled, and must leave the stream at its old factor or its new one.
+     */
     private Row withOwedFactor(StreamName stream, Row row) {
         Wave ruler = row.owedFactor() == 0 ? null : all.get(ruler(stream, row));
-        return ruler != null && contenders.contains(ruler) && ruler.state != State.CANCELLED
-                ? row.withOwedFactor(ruler.spec.factor())
-                : row;
+        if (ruler == null || !contenders.contains(ruler) || ruler.state == State.CANCELLED) {
+            return row;
+        }
+        boolean isOpen = tables.globals.hasFifthVersion()
+                && ruler.isActive()
+                && ruler.spec.factor() != row.record().factor();
+        return isOpen ? row : row.withOwedFactor(ruler.spec.factor());
+    }
+
+    /** Replaces a row whose record stays as it is, with all that upgrades decide of it brought up to date. Returns the new row. */
+    public Row amend(StreamName stream, Row before, Row wanted) {
+        Row after = withDecisions(stream, wanted);
+        if (after.chosen() != before.chosen() || after.owedFactor() != before.owedFactor()) {
+            tables.records.amend(stream, after);
+            tables.census.add(Shape.of(before), -1);
+            tables.census.add(Shape.of(after), 1);
+            changed(stream, before, after);
+        }
+        return after;
     }
 
     /**
@@ -331,9 +351,11 @@ public final class Waves {
         return choosers.get(chosen);
     }
 
-    /** Whether a plan would change the factor to another than the stream's latest upgrade asked for. */
+    /** Whether a plan would change the factor to another than the stream's latest upgrade asked for, and is no repair of what it is owed. */
     public boolean overrules(StreamName stream, Row row, NodeList next) {
-        if (next.size() == row.record().factor()) {
+        int factor = row.record().factor();
+        if (next.size() == factor
+                || (tables.globals.hasFifthVersion() && next.size() > factor && next.size() <= row.owedFactor())) {
             return false;
         }
         Wave wave = all.get(ruler(stream, row));
