@@ -156,11 +156,11 @@ final class ConfirmResetCommand implements Callable<Integer> {
         }
     }
 
-    /** Null if no restore owes the stream any events. A forced recovery's own cut is never beyond its end. */
+    /** Null if no restore owes the stream any events. Only the cuts of a restored stream can lie beyond its end. */
     private static Response.@Nullable Surveyed surveyIfUnfinished(
             Session session, StreamName stream, StreamRecord record) {
         ForcedRecovery last = record.recovery();
-        if (record.retention().deleted() || !last.isUnfinishedAt(last.isRestore() ? 0 : last.cut())) {
+        if (record.retention().deleted() || !last.isUnfinishedAt(last.isOfRestoredStream() ? 0 : last.cut())) {
             return null;
         }
         Response.Surveyed state =

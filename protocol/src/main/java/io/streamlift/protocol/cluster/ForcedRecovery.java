@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param end that rank itself and its commit point, by which a copy can be seen to be a prefix of the chosen one. Earlier versions did not keep it
  * @param earlier the recovery before this one, if there was one and {@code end} is known
  * @param cut below this position, the recovery is known to have changed no event; or {@link #NO_CUT} if it did not record that. Of a
- *     restore, it is where the stream is to end, which is beyond its {@code source} while a later generation is being added
+ *     restore, it is where the stream is to end, which is beyond its {@code source} while a later generation is being added. A recovery
+ *     of a standby's or a half-restored stream keeps both cuts, since the events that it loses will be copied again
  * @param unconfirmedCut the lowest cut of the recoveries since the operator last confirmed that subscribers were reset, or
  *     {@link #NO_CUT} if there has been none
  */
@@ -86,9 +87,12 @@ public record ForcedRecovery(
         return NONE.thenRestored(1, unconfirmedCut, goneIds());
     }
 
-    /** Whether both are restores of one epoch. The stream began in that epoch, so its copies continue either. */
+    /**
+     * Whether that is a restore of the same epoch, which the stream's copies continue as they do this. If this is no restore, the sender
+     * must have seen it in a survey of the stream, since the chosen copy continues the restore only once it has stored this.
+     */
     public boolean mayGiveWayTo(ForcedRecovery restore) {
-        return isRestore() && restore.isRestore() && restore.epoch == epoch;
+        return isOfRestoredStream() && restore.isRestore() && restore.epoch == epoch;
     }
 
     /**
@@ -121,6 +125,32 @@ public record ForcedRecovery(
         return new ForcedRecovery(epoch, source, end, earlier, newCut, newUnconfirmedCut);
     }
 
+    /** The mode of a stream that has this record and ends there. */
+    public StreamMode modeAt(long streamEnd) {
+        if (isStandby()) {
+            return new StreamMode.Standby();
+        }
+        if (isUnfinishedAt(streamEnd)) {
+            return new StreamMode.Restoring(cut == NO_CUT ? unconfirmedCut : Math.max(cut, unconfirmedCut));
+        }
+        return awaitsReset() ? new StreamMode.AwaitingReset(unconfirmedCut) : new StreamMode.Open();
+    }
+
+    /** Whether this is a restore, or a recovery that has kept the cuts of one. */
+    public boolean hasCutsOfRestore() {
+        for (ForcedRecovery each = earlier; each != null; each = each.earlier) {
+            if (each.isRestore() && each.source == cut) {
+                return true;
+            }
+        }
+        return isRestore();
+    }
+
+    /** Whether a restore or a mirror is known to have made the stream. */
+    public boolean isOfRestoredStream() {
+        return isRestore() || isStandby() || (earlier != null && earlier.isOfRestoredStream());
+    }
+
     /** Whether the operator has yet to confirm that no subscriber keeps a position from before a recovery. */
     public boolean awaitsReset() {
         return unconfirmedCut != NO_CUT;
@@ -142,9 +172,12 @@ public record ForcedRecovery(
     /** The restore that a record must {@linkplain #taking take} for none of its cuts to lie beyond the end of its stream. */
     public ForcedRecovery givenUpAt(long streamEnd) {
         long unconfirmed = awaitsReset() ? Math.min(unconfirmedCut, streamEnd) : NO_CUT;
-        return isRestore()
-                ? new ForcedRecovery(
-                        epoch, Math.min(source, streamEnd), end, earlier, Math.min(cut, streamEnd), unconfirmed)
+        if (isRestore()) {
+            return new ForcedRecovery(
+                    epoch, Math.min(source, streamEnd), end, earlier, Math.min(cut, streamEnd), unconfirmed);
+        }
+        return cut != NO_CUT && cut > streamEnd && isOfRestoredStream()
+                ? new ForcedRecovery(epoch, streamEnd, RESTORED, earlier, streamEnd, unconfirmed)
                 : withCuts(cut, unconfirmed).restoredInPlace();
     }
 

@@ -7,6 +7,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
@@ -97,7 +98,10 @@ final class RecoveryCommands {
         if (checked != null) {
             requireRetriesOver(checked, quorum);
             long cut = cutOf(checked, record);
-            next = next.withCuts(cut, request.isWhole() ? last.unconfirmedCut() : Math.min(cut, last.unconfirmedCut()));
+            next = keepsCuts(last, cut)
+                    ? next.withCuts(last.cut(), last.unconfirmedCut())
+                    : next.withCuts(
+                            cut, request.isWhole() ? last.unconfirmedCut() : Math.min(cut, last.unconfirmedCut()));
             owedFactor = Math.max(record.factor(), row.owedFactor());
         }
         StreamRecord recovered = recovered(record, request, node, next);
@@ -107,6 +111,16 @@ final class RecoveryCommands {
         }
         changes.install(stream, row, recovered, 0, owedFactor);
         return new Records(List.of(recovered));
+    }
+
+    /** Whether the positions from that cut on are still owed to a mirror or a restore, so that no application may take them. */
+    private boolean keepsCuts(ForcedRecovery last, long cut) {
+        return tables.globals.hasFifthVersion()
+                && switch (last.modeAt(cut)) {
+                    case StreamMode.Standby _ -> true;
+                    case StreamMode.Restoring _ -> last.hasCutsOfRestore();
+                    case StreamMode.Open _, StreamMode.AwaitingReset _ -> false;
+                };
     }
 
     /** Null if the stream's old nodes can acknowledge nothing any more. Those that are in touch are about to report as much. */
@@ -238,7 +252,9 @@ final class RecoveryCommands {
             return new Records(List.of(record));
         }
         require(
-                restore.equals(restore.restoredInPlace()) || record.recovery().mayGiveWayTo(restore),
+                restore.equals(restore.restoredInPlace())
+                        || (record.recovery().mayGiveWayTo(restore)
+                                && (record.recovery().isRestore() || tables.globals.hasFifthVersion())),
                 "a stream that exists takes only a restore of its first epoch");
         ForcedRecovery next = record.recovery().taking(restore);
         return record.recovery().equals(next) ? new Records(List.of(record)) : remember(request.stream(), row, next);

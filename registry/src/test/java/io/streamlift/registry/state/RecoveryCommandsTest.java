@@ -6,8 +6,10 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.VersionRange;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.Recover;
@@ -302,6 +304,50 @@ class RecoveryCommandsTest {
                 .contains("takes only");
         assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 2, other)))
                 .contains("takes only");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {10, ForcedRecovery.STANDBY_CUT})
+    void recoveriesKeepAStreamShutUntilItsRestoreOrMirrorIsGivenUp(long owedEnd) {
+        StreamName stream = restoredTo(owedEnd);
+        StreamMode shut = scene.record(stream).recovery().modeAt(4);
+
+        recoverLosingEvents(stream, 4);
+        assertThat(scene.record(stream).recovery().modeAt(4)).isEqualTo(shut);
+        recoverLosingEvents(stream, 3);
+        StreamRecord recovered = scene.record(stream);
+        assertThat(recovered.recovery().modeAt(3)).isEqualTo(shut);
+
+        scene.ask(new AdminRequest.RecordRestore(
+                stream, recovered.epoch(), recovered.recovery().givenUpAt(3)));
+        assertThat(scene.record(stream).recovery().modeAt(3)).isEqualTo(new StreamMode.AwaitingReset(3));
+        assertThat(scene.record(stream).recovery().epoch())
+                .isEqualTo(recovered.recovery().epoch());
+    }
+
+    @Test
+    void aStreamThatHasAllItsRestoredEventsIsOpenAfterARecovery() {
+        StreamName stream = restoredTo(10);
+
+        recoverLosingEvents(stream, 12);
+
+        assertThat(scene.record(stream).recovery().modeAt(12)).isEqualTo(new StreamMode.AwaitingReset(10));
+    }
+
+    private StreamName restoredTo(long end) {
+        StreamName stream = end == ForcedRecovery.STANDBY_CUT ? Standby.MARK : STREAM;
+        ForcedRecovery restore = ForcedRecovery.NONE.thenRestored(9, end, GoneIds.NONE);
+        scene.ask(new AdminRequest.CreateStreams(List.of(new NewStream(stream, 1, Retention.EVERYTHING, restore))));
+        return stream;
+    }
+
+    private void recoverLosingEvents(StreamName stream, long end) {
+        StreamRecord lost = scene.record(stream);
+        int owner = lost.quorum().get(0);
+        scene.retireStopped(owner);
+        var recover =
+                new Recover(stream, lost.epoch(), "n" + (owner % 5 + 1), end, 0, 0, 0, Rank.of(new byte[2]), false);
+        assertThat(scene.ask(new CheckedRecovery(recover, 0, end, end))).isInstanceOf(Records.class);
     }
 
     @Test
