@@ -128,8 +128,14 @@ public final class StreamliftClient implements AutoCloseable {
         }
     }
 
-    /** The same, for a caller that keeps names and encodes events itself. */
+    /**
+     * The same, for a caller that keeps names and encodes events itself, or passes on a block that it was given. It never erases: an erased
+     * event is stored as an empty one, and the record of an erasure as an ordinary event.
+     */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
+        if (events.hasMarks()) {
+            return append(stream, expected, EventBlock.of(events.toEvents(0).stream().map(StoredEvent::event).toList()));
+        }
         if (expected < ANY_POSITION) {
             return invalidAppend("an expected position cannot be " + expected, false);
         }
