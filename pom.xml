@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.streamlift</groupId>
   <artifactId>streamlift</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>An event stream store whose streams grow, live, from one node into a replicated quorum</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.streamlift</groupId>
     <artifactId>streamlift</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>streamlift-gateway</artifactId>
   <description>What a node's APIs share: who a caller is, what it may do, and whether it still waits</description>

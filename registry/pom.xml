@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.streamlift</groupId>
     <artifactId>streamlift</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>streamlift-registry</artifactId>
   <description>Records, nodes, slots and waves</description>

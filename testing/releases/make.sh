@@ -14,6 +14,8 @@ forget_shared_memory() { for name in "$@"; do xargs rm -f <"$dir/$name/shared-me
 
 # A release's script defines this again to store what the first release could not.
 use_newer_features() { :; }
+# The same for a backup. It is given the number of the generation that comes next.
+before_generation() { :; }
 
 clean_up() {
   for dir in "$work"/*/; do [ ! -f "$dir/cluster.json" ] || cli cluster down; done
@@ -115,6 +117,7 @@ pin_backup() {
   cli cluster up --nodes 3 --base-port 9100 --loops 2 --heap-mib 512
   for generation in 1 2 3 4; do
     program BackupHistory "$node" $generation
+    before_generation $generation
     [ $generation != 1 ] || cli wave start --prefix three --factor 3 --watch
     # By now the large appends are sealed, and an age of one second has taken its events.
     sleep 3
@@ -123,4 +126,50 @@ pin_backup() {
   done
   cli cluster down
   (cd "$work" && tar --create --owner=0 --group=0 backup export-*.sha256) | xz -9 >"$here/backup.tar.xz"
+}
+
+# Every node loses power, the given ones return, and the operator vouches for them.
+vouch_after_power_cut() {
+  local nodes=("$dir"/node-?)
+  cli cluster stop --kill "${nodes[@]##*/}"
+  forget_shared_memory "${nodes[@]##*/}"
+  cli cluster start "$@"
+  sleep 5
+  cli cluster vouch
+}
+
+use_features_of_the_third_release() {
+  cli stream defaults --prefix limited/ --max-count 3
+  fill limited/ 2 5 40 rolled/ 2 5 40
+  cli stream defaults --prefix rolled/ --max-count 2 --existing
+
+  # The subscribers of one restored stream have been reset, and those of two have not.
+  mkdir "$work/restore-$port"
+  tar xf "$here/backup.tar.xz" -C "$work/restore-$port"
+  cli backup restore "$work/restore-$port/backup" --prefix plain
+  cli stream confirm-reset plain
+  cli backup restore "$work/restore-$port/backup" --prefix truncated
+  cli backup restore "$work/restore-$port/backup" --prefix three
+  cli backup restore "$work/restore-$port/backup" --prefix described --as copied
+  printf '%s\n' plain truncated three copied >>"$dir/streams.txt"
+
+  vouch_after_power_cut node-{1..3}
+  fill three/ 24 1 40
+  cli cluster start node-4
+}
+
+# The third node has not returned since the vouch, and the streams have gone on without it.
+pin_vouched() {
+  dir=$work/vouched node=127.0.0.1:9206
+  cli cluster up --nodes 3 --base-port 9200 --loops 2 --heap-mib 512
+  fill one/ 4 5 40 three/ 12 5 40
+  cli wave start --prefix one/ --factor 1 --onto node-1 --watch
+  cli wave start --prefix three/ --factor 3 --watch
+  cli settings --grace-seconds 600
+  vouch_after_power_cut node-{1..2}
+  fill one/ 4 2 40 three/ 12 2 40
+  sort -u -o "$dir/streams.txt" "$dir/streams.txt"
+  program Contents "$node" "$dir/streams.txt" >"$dir/contents.txt"
+  cli cluster down
+  pack vouched
 }

@@ -6,7 +6,7 @@ from cluster import find_java, launcher, sh
 from episodes import episode
 from load import path
 
-NEXT, LAST_RELEASE = "testing/releases/next", "8f5231ee"
+NEXT, LAST_RELEASE = "testing/releases/next", "23fa5ce3"
 
 
 async def install_this_build(folder):

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** The client protocol only grows. The samples were printed by {@link GoldenMessages}, from the last release's classes. */
 class ReleasedProtocolTest {
-    private static final Path SAMPLES = Path.of("../testing/releases/8f5231ee/client-protocol.txt.gz");
+    private static final Path SAMPLES = Path.of("../testing/releases/23fa5ce3/client-protocol.txt.gz");
 
     @Test
     void everyReleasedMessageKeepsItsBytesAndItsMeaning() throws IOException {

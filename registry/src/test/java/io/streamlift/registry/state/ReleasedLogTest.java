@@ -33,7 +33,14 @@ class ReleasedLogTest {
     private static final String GLOBALS = "meta:000000000000000000";
 
     @ParameterizedTest(name = "{0}, from its own state after every {1} commands")
-    @CsvSource({FIRST + ", 1000000", FIRST + ", 37", "8f5231ee, 1000000", "8f5231ee, 37"})
+    @CsvSource({
+        FIRST + ", 1000000",
+        FIRST + ", 37",
+        "8f5231ee, 1000000",
+        "8f5231ee, 37",
+        "23fa5ce3, 1000000",
+        "23fa5ce3, 37"
+    })
     void eachCommandWritesTheRowsThatTheReleaseWrote(String release, int commandsPerSnapshot) throws IOException {
         Map<String, String> released = new TreeMap<>();
         MemoryStore store = new MemoryStore();

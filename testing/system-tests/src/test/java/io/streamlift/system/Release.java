@@ -16,10 +16,11 @@ import java.util.stream.Stream;
 enum Release {
     FIRST("fc342921", 40_000),
     SECOND("70ac8b2b", 16_000),
-    THIRD("8f5231ee", 16_000);
+    THIRD("8f5231ee", 16_000),
+    FOURTH("23fa5ce3", 16_000);
 
     /** The one from which a cluster can roll onto this build. */
-    static final Release LAST = THIRD;
+    static final Release LAST = FOURTH;
 
     private static final Path HOME = Path.of("../releases").toAbsolutePath();
 

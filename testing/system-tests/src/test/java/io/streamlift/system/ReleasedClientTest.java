@@ -33,7 +33,7 @@ class ReleasedClientTest {
         assertThat(Cli.run("--version").succeeded().out())
                 .contains(
                         "streamlift " + System.getProperty("streamlift.version"),
-                        "cluster version 3 to 4",
+                        "cluster version 4 to 5",
                         "client protocol 8");
     }
 }

@@ -74,6 +74,11 @@ class ReleasedDataTest {
     }
 
     @Test
+    void aStoppedClusterOfTheFourthReleaseOpensWhole() throws Exception {
+        assertStoppedClusterOpensWhole(Release.FOURTH);
+    }
+
+    @Test
     void aClusterOfTheFirstReleaseThatLostPowerOpensWhole() throws Exception {
         assertKilledClusterOpensWhole(Release.FIRST);
     }
@@ -88,10 +93,62 @@ class ReleasedDataTest {
         assertKilledClusterOpensWhole(Release.THIRD);
     }
 
-    /** Its streams went on without the third node after a vouch, which was true. That node returns with the upgrade. */
+    @Test
+    void aClusterOfTheFourthReleaseThatLostPowerOpensWhole() throws Exception {
+        assertKilledClusterOpensWhole(Release.FOURTH);
+    }
+
     @Test
     void aVouchOfTheThirdReleaseOutlivesTheUpgrade() throws Exception {
-        try (TestCluster cluster = open(Release.THIRD, "vouched")) {
+        assertVouchOutlivesTheUpgrade(Release.THIRD);
+    }
+
+    @Test
+    void aVouchOfTheFourthReleaseOutlivesTheUpgrade() throws Exception {
+        assertVouchOutlivesTheUpgrade(Release.FOURTH);
+    }
+
+    /** The standby lacks the last event of some streams. The mirror brings those before the clusters are finalized, and more afterwards. */
+    @Test
+    void aStandbyOfTheFourthReleaseGoesOnAndIsPromoted() throws Exception {
+        try (TestCluster source = open(Release.FOURTH, "source");
+                TestCluster standby = open(Release.FOURTH, "standby")) {
+            source.local.start(source.local.processes());
+            standby.local.start(standby.local.processes());
+            Process mirror = Cli.java(
+                            "io.streamlift.cli.Main",
+                            "mirror run --from-dir %s --to-dir %s"
+                                    .formatted(source.local.dir(), standby.local.dir())
+                                    .split(" ", -1))
+                    .inheritIO()
+                    .start();
+            try {
+                eventually(
+                        "the standby has caught up",
+                        () -> TestCluster.names("three/", 4).stream()
+                                .allMatch(stream -> standby.readAll(stream).size() == 6));
+                standby.cli("cluster finalize").succeeded();
+                source.cli("cluster finalize").succeeded();
+                assertContents(standby.local);
+                source.appendToEach(List.of("kept/1"));
+                eventually("the mirror goes on", () -> standby.readAll("kept/1").getLast().position() == 10);
+                eventually(
+                        "the mirror is well", () -> standby.cli("mirror status").exitCode() == 0);
+            } finally {
+                mirror.destroyForcibly().waitFor();
+            }
+
+            standby.cli("mirror promote").succeeded();
+
+            assertThat(standby.readAll("kept/1")).extracting(event -> event.position()).containsExactly(8L, 9L, 10L);
+            assertThat(standby.cli("token list").succeeded().out()).contains("reader");
+            standby.appendToEach(List.of("one/0", "three/0", "kept/1", "new"));
+        }
+    }
+
+    /** Its streams went on without the third node after a vouch, which was true. That node returns with the upgrade. */
+    private void assertVouchOutlivesTheUpgrade(Release release) throws Exception {
+        try (TestCluster cluster = open(release, "vouched")) {
             cluster.local.start(cluster.local.processes());
             assertContents(cluster.local);
 
@@ -205,10 +262,14 @@ class ReleasedDataTest {
         assertThat(cluster.blocking.describe("three/0").factor()).isEqualTo(3);
         assertThat(cluster.json("cluster versions").get("cluster").asInt())
                 .isEqualTo(release == Release.LAST ? ClusterVersion.SERVED.oldest() : ClusterVersion.CURRENT);
-        if (release == Release.THIRD) {
+        if (release.compareTo(Release.THIRD) >= 0) {
             assertRestoredStreamsKeepTheirCuts(cluster);
             cluster.cli("cluster finalize").succeeded();
             assertRestoredStreamsKeepTheirCuts(cluster);
+        }
+        if (release.compareTo(Release.FOURTH) >= 0) {
+            assertGroupGoesOnWhereItWas(cluster);
+            assertThat(cluster.cli("audit").succeeded().out()).contains("erased/1");
         }
 
         assertThat(cluster.blocking.describe("moving/0").factor()).isEqualTo(1);
@@ -232,6 +293,16 @@ class ReleasedDataTest {
             assertThat(Files.readAllLines(member.dataDir().resolve("member.properties")))
                     .contains("format=6");
         }
+    }
+
+    /** It had handled two events of each stream. */
+    private static void assertGroupGoesOnWhereItWas(TestCluster cluster) {
+        assertThat(cluster.cli("feed follow --group indexer --prefix fed/ --limit 4 --json")
+                        .succeeded()
+                        .out()
+                        .lines())
+                .hasSize(4)
+                .allMatch(line -> line.contains("\"position\":2"));
     }
 
     /** The subscribers of "plain" were reset after its restore. Those of the others may hold positions of another history. */

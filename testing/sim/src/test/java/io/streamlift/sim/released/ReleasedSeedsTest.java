@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ReleasedSeedsTest {
     private static final String FIRST = "fc342921";
-    private static final String LAST = "8f5231ee";
+    private static final String LAST = "23fa5ce3";
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);
     private static final int SEEDS = Integer.getInteger("seeds", 20);
     private static final int COMMANDS_PER_SNAPSHOT = 150;
@@ -60,6 +60,12 @@ class ReleasedSeedsTest {
     @Timeout(3600)
     void eachCommandOfTheSecondReleaseReplaysAsItRan() throws Exception {
         replaySeeds("70ac8b2b", 22);
+    }
+
+    @Test
+    @Timeout(3600)
+    void eachCommandOfTheThirdReleaseReplaysAsItRan() throws Exception {
+        replaySeeds("8f5231ee");
     }
 
     @Test
@@ -91,6 +97,12 @@ class ReleasedSeedsTest {
         for (Step step : steps) {
             Command command = Command.read(new WireReader(step.command().bytes()));
             Supplier<String> where = () -> "seed " + seed + ", position " + step.position() + ": " + command;
+            if (step.position() == 1) {
+                // The registry is new, or has been lost and is rebuilt.
+                released = new MemoryStore();
+                twin = new Member(released);
+                restarted = new Member(released);
+            }
             if (step.afterStart()) {
                 twin = new Member(twin.rows);
                 restarted = new Member(restarted.rows);
@@ -106,7 +118,9 @@ class ReleasedSeedsTest {
                 member.written.clear();
                 List<RegistryReply> replies = member.registry.apply(step.position(), command);
                 member.written.addAll(step.writes().changes());
-                member.written.forEach(change -> assertSameRows(change, member.rows, released, firstRelease, where));
+                for (Batch.Change change : member.written) {
+                    assertSameRows(change, member.rows, released, firstRelease, where);
+                }
                 if (release.equals(LAST)) {
                     boolean sameJobs = member.equals(twin) || !jobsAreFresher;
                     assertSameMessages(step, command, replies, member.equals(twin), sameJobs, where);
