@@ -6,8 +6,6 @@ import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -25,8 +23,6 @@ import io.streamlift.protocol.registry.WaveStatus;
 import io.streamlift.protocol.stream.StreamName;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -82,12 +78,9 @@ public final class Admin {
                 .thenApply(RegistryReply.Versions::versions);
     }
 
-    /** How many of the last seconds' appends to the wave's streams went to those that have reached its goal. None are sampled before cluster version 4. */
+    /** How many of the last seconds' appends to the wave's streams went to those that have reached its goal. */
     public CompletableFuture<RegistryReply.WaveAppends> waveAppends(long id) {
-        return versions()
-                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
-                        ? wave(id).thenApply(exists -> RegistryReply.WaveAppends.NONE)
-                        : send(new AdminRequest.GetWaveAppends(id), RegistryReply.WaveAppends.class));
+        return send(new AdminRequest.GetWaveAppends(id), RegistryReply.WaveAppends.class);
     }
 
     /** Append latency and the progress of waves over that time, at most a day, and each node's load. */
@@ -102,36 +95,31 @@ public final class Admin {
 
     /** The prefixes that have a default factor of their own, as far as the client may operate on them. */
     public CompletableFuture<List<FactorDefault>> factorDefaults() {
-        return sendFromFourthVersion(new AdminRequest.ListFactorDefaults(), RegistryReply.FactorDefaults.class)
-                .thenApply(reply ->
-                        reply.map(RegistryReply.FactorDefaults::defaults).orElse(List.of()));
+        return send(new AdminRequest.ListFactorDefaults(), RegistryReply.FactorDefaults.class)
+                .thenApply(RegistryReply.FactorDefaults::defaults);
     }
 
-    /** Sets the factor of new streams under the prefix, or removes it with {@link FactorDefault#INHERIT}. It needs cluster version 4. */
+    /** Sets the factor of new streams under the prefix, or removes it with {@link FactorDefault#INHERIT}. */
     public CompletableFuture<Void> setFactorDefault(String prefix, int factor) {
-        return sendFromFourthVersion(
-                        new AdminRequest.SetFactorDefault(new FactorDefault(prefix, factor, 0)),
-                        RegistryReply.Done.class)
-                .thenApply(reply -> reply.orElseThrow(() -> needsFinalizing("a prefix can have a default factor")))
+        return send(new AdminRequest.SetFactorDefault(new FactorDefault(prefix, factor, 0)), RegistryReply.Done.class)
                 .thenAccept(done -> {});
     }
 
     /** Up to 1,000 entries of the audit trail that follow the one with that number, or with {@link AdminRequest.ListAudit#LATEST} the newest. */
     public CompletableFuture<RegistryReply.Audit> audit(long after, int limit) {
-        return sendFromFourthVersion(new AdminRequest.ListAudit(after, limit), RegistryReply.Audit.class)
-                .thenApply(reply -> reply.orElseThrow(() -> needsFinalizing("the audit trail is kept")));
+        return send(new AdminRequest.ListAudit(after, limit), RegistryReply.Audit.class);
     }
 
-    /** Tells the cluster's metrics that a part of a backup has ended well. It does nothing before cluster version 4. */
+    /** Tells the cluster's metrics that a part of a backup has ended well. */
     public CompletableFuture<Void> reportBackup(GoodBackup backup, int part, int parts) {
-        return sendFromFourthVersion(new AdminRequest.ReportBackup(backup, part, parts), RegistryReply.Done.class)
+        return send(new AdminRequest.ReportBackup(backup, part, parts), RegistryReply.Done.class)
                 .thenAccept(done -> {});
     }
 
     /** The last good backup of each kind and prefix. */
     public CompletableFuture<List<GoodBackup>> backups() {
-        return sendFromFourthVersion(new AdminRequest.ListBackups(), RegistryReply.Backups.class)
-                .thenApply(reply -> reply.map(RegistryReply.Backups::latest).orElse(List.of()));
+        return send(new AdminRequest.ListBackups(), RegistryReply.Backups.class)
+                .thenApply(RegistryReply.Backups::latest);
     }
 
     public CompletableFuture<WaveStatus> startWave(WaveSpec spec) {
@@ -186,20 +174,15 @@ public final class Admin {
         return send(new AdminRequest.Undrain(node), RegistryReply.Done.class).thenAccept(done -> {});
     }
 
-    /** Has a node hand over its leads, and puts off the repair of its streams, for that long from now. Zero ends it. It needs cluster version 4. */
+    /** Has a node hand over its leads, and puts off the repair of its streams, for that long from now. Zero ends it. */
     public CompletableFuture<String> setMaintenance(String node, Duration duration) {
-        return versions()
-                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
-                        ? CompletableFuture.failedFuture(needsFinalizing("a node can be put into maintenance"))
-                        : send(new AdminRequest.SetMaintenance(node, duration.toMillis()), RegistryReply.Done.class))
+        return send(new AdminRequest.SetMaintenance(node, duration.toMillis()), RegistryReply.Done.class)
                 .thenApply(RegistryReply.Done::message);
     }
 
-    /** The nodes that are in maintenance or demoted, in a cluster that has these {@link #versions}. */
-    public CompletableFuture<RegistryReply.Maintenance> maintenance(ClusterVersions versions) {
-        return versions.cluster() < ClusterVersion.FOURTH
-                ? CompletableFuture.completedFuture(new RegistryReply.Maintenance(Map.of(), NodeList.EMPTY))
-                : send(new AdminRequest.ListMaintenance(), RegistryReply.Maintenance.class);
+    /** The nodes that are in maintenance or demoted. */
+    public CompletableFuture<RegistryReply.Maintenance> maintenance() {
+        return send(new AdminRequest.ListMaintenance(), RegistryReply.Maintenance.class);
     }
 
     /** Starts a wave that spreads the streams over all nodes. A cap of 0 is none. */
@@ -287,19 +270,6 @@ public final class Admin {
         return client.call(
                 (core, timeout, to) -> core.administer(amend.apply(request), timeout, to),
                 answer -> Answers.expect(replyType, Answers.toRegistryReply(answer)));
-    }
-
-    /** Gives nothing in a cluster of an earlier version, whose servers may not be able to read the request. */
-    private <R extends RegistryReply> CompletableFuture<Optional<R>> sendFromFourthVersion(
-            AdminRequest request, Class<R> replyType) {
-        return versions()
-                .thenCompose(versions -> versions.cluster() < ClusterVersion.FOURTH
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : send(request, replyType).thenApply(Optional::of));
-    }
-
-    private static StreamliftException needsFinalizing(String what) {
-        return new StreamliftException(ErrorCode.INVALID, what + " only after 'cluster finalize'");
     }
 
     private static Set<StreamName> namesIn(RegistryReply.Streams reply) {

@@ -9,7 +9,6 @@ import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Timing;
 import io.streamlift.protocol.Limits;
-import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -140,32 +139,8 @@ public final class ClientSession {
                 FeedCollection.answer(Objects.requireNonNull(node.get()).shards(), collect, caller::send);
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
-            // The registry's members of the third release could not read it in their log.
-            case Request.Administer(long id, AdminRequest.CreateToken token)
-            when !context.membership.hasFourthVersion()
-                    && token.grants().stream().anyMatch(grant -> grant.right() == Right.ERASE) ->
-                caller.send(needsFourthVersion(id, "the right to erase"));
-            case Request.Administer(long id, AdminRequest admin)
-            when !context.membership.hasFourthVersion() && isAboutTheFeed(admin) ->
-                caller.send(needsFourthVersion(id, "the feed"));
-            case Request.Administer(long id, AdminRequest admin)
-            when !context.membership.hasFourthVersion() && admin.unwrapped() instanceof AdminRequest.LimitToken ->
-                caller.send(needsFourthVersion(id, "a token's limit"));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
         }
-    }
-
-    private static Response needsFourthVersion(long id, String what) {
-        return new Response.Administered(
-                id,
-                new RegistryReply.Rejected(what
-                        + " needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`"));
-    }
-
-    private static boolean isAboutTheFeed(AdminRequest request) {
-        return request.unwrapped() instanceof AdminRequest.EnableFeed
-                || request.unwrapped() instanceof AdminRequest.DisableFeed
-                || request instanceof AdminRequest.GetFeed;
     }
 
     private void passOn(Caller caller, Request.Administer request, RegistryReply reply) {

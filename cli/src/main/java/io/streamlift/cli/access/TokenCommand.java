@@ -171,9 +171,6 @@ public final class TokenCommand {
             @Mixin Output output) {
         Duration lifetime = Duration.ofMillis(expires == null ? 0 : Durations.millis("--expires", expires));
         try (Session session = target.connect()) {
-            if (expires != null || !grants.operate.isEmpty()) {
-                session.requireFourthVersion("a token can expire, or have the right to operate,");
-            }
             Admin admin = session.client().admin();
             Token token = BlockingClient.await(admin.createToken(name, grants.all(), lifetime));
             if (!rates.change().equals(TokenLimits.Change.NOTHING)) {

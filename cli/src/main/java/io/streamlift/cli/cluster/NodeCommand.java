@@ -15,7 +15,6 @@ import io.streamlift.client.ClusterReport;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
@@ -140,11 +139,9 @@ public final class NodeCommand {
         try (Session session = target.connect()) {
             report = BlockingClient.await(session.client().admin().report());
             versions = BlockingClient.await(session.client().admin().versions());
-            maintenance = BlockingClient.await(session.client().admin().maintenance(versions));
-            savedCopies = versions.cluster() < ClusterVersion.FOURTH
-                    ? List.of()
-                    : session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
-                            .files();
+            maintenance = BlockingClient.await(session.client().admin().maintenance());
+            savedCopies = session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
+                    .files();
         }
         ClusterStatus status = report.status();
         List<Entry> nodes = status.nodes().stream()
@@ -289,17 +286,16 @@ public final class NodeCommand {
 
     private static @Nullable String whyDiskIsNeeded(Session session, ClusterStatus status, String name) {
         Admin admin = session.client().admin();
-        if (BlockingClient.await(admin.versions()).cluster() >= ClusterVersion.FOURTH) {
-            List<Long> byNode = session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
-                    .unsaved();
-            long unsaved = status.nodes().stream()
-                    .filter(node -> node.info().name().equals(name))
-                    .mapToLong(node -> byNode.get(node.info().id() - 1))
-                    .sum();
-            if (unsaved > 0) {
-                return "It has yet to save and free " + unsaved
-                        + " copies from before a vouch. See that it runs, and can write to saved-copies/ in its data directory.";
-            }
+
+        List<Long> byNode = session.ask(new AdminRequest.CountSavedCopies(), RegistryReply.SavedCopies.class)
+                .unsaved();
+        long unsaved = status.nodes().stream()
+                .filter(node -> node.info().name().equals(name))
+                .mapToLong(node -> byNode.get(node.info().id() - 1))
+                .sum();
+        if (unsaved > 0) {
+            return "It has yet to save and free " + unsaved
+                    + " copies from before a vouch. See that it runs, and can write to saved-copies/ in its data directory.";
         }
         if (status.streamsByFactor().stream().limit(1).allMatch(streams -> streams == 0)) {
             return null;

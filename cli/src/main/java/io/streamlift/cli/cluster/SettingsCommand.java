@@ -77,7 +77,6 @@ public final class SettingsCommand implements Runnable {
 
     private void change(Session session) {
         if (prefix != null) {
-            session.requireFourthVersion("a prefix can have a default factor");
             var wanted = new FactorDefault(prefix, Objects.requireNonNullElse(defaultFactor, FactorDefault.INHERIT), 0);
             session.ask(new AdminRequest.SetFactorDefault(wanted), RegistryReply.Done.class);
         } else if (defaultFactor != null) {

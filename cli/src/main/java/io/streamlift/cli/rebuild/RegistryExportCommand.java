@@ -91,7 +91,6 @@ public final class RegistryExportCommand implements Callable<Integer> {
 
     private static RegistryExport headOf(Session session) {
         Admin admin = session.client().admin();
-        session.requireFourthVersion("a registry can be exported and rebuilt");
         long takenMillis = System.currentTimeMillis();
         // Only the cluster's admin is answered, so nothing below is narrowed to a token's prefix.
         var lineage = session.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class);

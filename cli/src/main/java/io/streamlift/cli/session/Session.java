@@ -43,8 +43,8 @@ public record Session(StreamliftClient client, Changes changes) implements AutoC
     }
 
     /** {@code what} begins the sentence with which it fails. Older servers might not be able to read the request. */
-    public void requireFourthVersion(String what) {
-        if (BlockingClient.await(client.admin().versions()).cluster() < ClusterVersion.FOURTH) {
+    public void requireFifthVersion(String what) {
+        if (BlockingClient.await(client.admin().versions()).cluster() < ClusterVersion.FIFTH) {
             throw new IllegalStateException(what + " only after 'cluster finalize'");
         }
     }
@@ -52,10 +52,9 @@ public record Session(StreamliftClient client, Changes changes) implements AutoC
     /** The cluster's id, and those that it had before its registry was rebuilt. */
     public Set<UUID> clusterIds() {
         Set<UUID> ids = new HashSet<>(Set.of(BlockingClient.await(client.view()).cluster()));
-        if (BlockingClient.await(client.admin().versions()).cluster() >= ClusterVersion.FOURTH) {
-            ids.addAll(ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class)
-                    .formerClusters());
-        }
+
+        ids.addAll(
+                ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class).formerClusters());
         return ids;
     }
 

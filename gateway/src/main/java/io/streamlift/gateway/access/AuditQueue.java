@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +33,6 @@ public final class AuditQueue {
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
     private final long process = ThreadLocalRandom.current().nextLong();
     private final Deque<Waiting> waiting = new ArrayDeque<>();
-    private volatile BooleanSupplier isKept = () -> false;
     private int node;
     private long batches;
 
@@ -42,18 +40,13 @@ public final class AuditQueue {
         this.registry = registry;
     }
 
-    /** To be called before the node serves. {@code hasFourthVersion} says whether the cluster keeps a trail yet. */
-    public synchronized void start(int id, BooleanSupplier hasFourthVersion) {
+    /** To be called before the node serves. */
+    public synchronized void start(int id) {
         node = id;
-        isKept = hasFourthVersion;
     }
 
     public synchronized int waiting() {
         return waiting.size();
-    }
-
-    boolean isKept() {
-        return isKept.getAsBoolean();
     }
 
     /** Throws {@link Denial} while no more notes can be kept. */

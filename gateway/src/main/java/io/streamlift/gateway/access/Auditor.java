@@ -68,17 +68,13 @@ public final class Auditor {
         return watch(caller, stream, new long[0], deletion);
     }
 
-    boolean isKept() {
-        return queue.isKept();
-    }
-
     void requireRoom() {
         queue.requireRoom();
     }
 
     /** Replaces whatever caller the request names. */
     AdminRequest attribute(Caller caller, AdminRequest request) {
-        return request.isAudited() && isKept()
+        return request.isAudited()
                 ? new AdminRequest.Attributed(actorOf(caller), request.anonymous())
                 : request.anonymous();
     }
@@ -93,9 +89,6 @@ public final class Auditor {
 
     private <T> CompletableFuture<T> watch(
             Caller caller, String stream, long[] positions, Supplier<CompletableFuture<T>> change) {
-        if (!isKept()) {
-            return change.get();
-        }
         requireRoom();
         CompletableFuture<T> outcome = change.get();
         return outcome.whenComplete((_, failure) -> {

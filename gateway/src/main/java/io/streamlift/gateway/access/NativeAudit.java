@@ -46,7 +46,7 @@ public final class NativeAudit {
         List<Request> served = allowed;
         for (Request request : allowed) {
             Watched change = changeIn(request);
-            if (change != null && auditor.isKept()) {
+            if (change != null) {
                 try {
                     auditor.requireRoom();
                     noteDoubt(watched.put(request.id(), change));

@@ -57,7 +57,7 @@ class AuditQueueTest {
     @Test
     void erasingGoesOnWithoutTheRegistryUntilNoMoreNotesCanBeKept() {
         Authenticator gate = new Authenticator(null, _ -> new CompletableFuture<>());
-        gate.audit().start(1, () -> true);
+        gate.audit().start(1);
         Auditor auditor = new Auditor(gate, null);
         Supplier<CompletableFuture<Long>> erase =
                 () -> auditor.erase(Caller.UNLIMITED, "s", List.of(1L), () -> CompletableFuture.completedFuture(9L));
@@ -75,7 +75,7 @@ class AuditQueueTest {
             asked.add(request);
             return new CompletableFuture<>();
         });
-        gate.audit().start(1, () -> true);
+        gate.audit().start(1);
         Caller caller = new Caller(7, "token 7 (mod)", List.of(Grant.EVERYTHING));
         NativeAudit audit = new NativeAudit(new Auditor(gate, null), caller, _ -> {});
         Actor actor = new Actor("token 7 (mod)", "");

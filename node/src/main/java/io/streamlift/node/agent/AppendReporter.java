@@ -33,9 +33,7 @@ final class AppendReporter {
     /** Takes the jobs of each answer to a heartbeat. */
     void update(List<Job> jobs) {
         wanted |= jobs.stream().anyMatch(job -> job.kind() == Job.Kind.WAVE);
-        if (asking
-                || !home.membership.hasFourthVersion()
-                || home.nowMillis() - takenMillis < (wanted ? IN_WAVE_MILLIS : OTHERWISE_MILLIS)) {
+        if (asking || home.nowMillis() - takenMillis < (wanted ? IN_WAVE_MILLIS : OTHERWISE_MILLIS)) {
             return;
         }
         asking = true;

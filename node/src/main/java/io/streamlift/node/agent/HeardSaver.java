@@ -12,13 +12,11 @@ final class HeardSaver {
 
     private final ShardContext home;
     private final NodeStorage storage;
-    private Map<Integer, Heard> saved;
     private long savedMillis;
 
     HeardSaver(ShardContext home, NodeStorage storage) {
         this.home = home;
         this.storage = storage;
-        saved = home.rollbackDetector.heardOfAll();
         savedMillis = home.nowMillis() - SAVE_MILLIS;
     }
 
@@ -28,19 +26,14 @@ final class HeardSaver {
         }
     }
 
-    /** From the fourth cluster version on, the node's own age clock is saved too, since the registry that has it may be lost. */
+    /** The node's own age clock is saved too, since the registry that has it may be lost. */
     void save() {
-        boolean withClock = home.membership.hasFourthVersion();
         Map<Integer, Heard> heard = home.rollbackDetector.heardOfAll();
         // A salvage asks for every node up to the highest id that any directory knows.
         heard.putIfAbsent(home.membership.view().nodes().getLast().id(), Heard.NOTHING);
-        if (withClock) {
-            heard.put(home.self(), Heard.ofOwnClock(home.membership.boot(), home.clock.confirmed()));
-        }
-        boolean hasNews = withClock || !Heard.watermarksOf(heard).equals(Heard.watermarksOf(saved));
-        if (hasNews && !home.journal.isStalled()) {
+        heard.put(home.self(), Heard.ofOwnClock(home.membership.boot(), home.clock.confirmed()));
+        if (!home.journal.isStalled()) {
             storage.saveHeard(heard);
-            saved = heard;
             savedMillis = home.nowMillis();
         }
     }

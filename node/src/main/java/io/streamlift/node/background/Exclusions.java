@@ -93,7 +93,6 @@ public final class Exclusions {
         NodeList staying = record.quorum().filter(this::isPresent);
         Attempt last = attempts.get(replica.stream());
         if ((last == null ? attempts.size() >= MAX_ATTEMPTS : last.epoch == record.epoch())
-                || !shard.membership.hasFourthVersion()
                 || record.factor() == 1
                 || !staying.contains(shard.self())
                 || !record.quorum().majority(staying::contains)

@@ -178,7 +178,7 @@ public final class ReplicaGc {
             @Override
             public void unmade(StreamRecord record) {
                 question.askingRegistry = false;
-                if (question.savedBeyond == null && shard.membership.hasFourthVersion()) {
+                if (question.savedBeyond == null) {
                     saver.save(stream, exclusion -> saved(stream, question, exclusion));
                 }
             }
@@ -197,15 +197,12 @@ public final class ReplicaGc {
     private RecordChange mayFree(Replica copy, @Nullable Rank savedBeyond) {
         Rank last =
                 savedBeyond != null ? savedBeyond : Rank.of(copy.log().last().rank());
-        return shard.membership.hasFourthVersion()
-                ? new RecordChange.MayFree(copy.stream(), copy.state().copyEpoch(), last)
-                : new RecordChange.MayFree(copy.stream(), 0, Rank.UNKNOWN);
+        return new RecordChange.MayFree(copy.stream(), copy.state().copyEpoch(), last);
     }
 
     /** Runs the task unless the replica is a copy that has left, and the stream may have gone on with other events after a false vouch. */
     public void unlessForked(Replica replica, Consumer<Replica> task) {
-        Question question =
-                replica.state().hasLeft() && shard.membership.hasFourthVersion() ? questionAbout(replica) : null;
+        Question question = replica.state().hasLeft() ? questionAbout(replica) : null;
         if (question == null || question.continued) {
             task.accept(replica);
         } else if (!shard.registryClient.isOverloaded()) {

@@ -56,7 +56,7 @@ final class Stragglers {
     /** Judging a node keeps it pinged, so that is done only while moves wait. A node that is slow itself is held up by no other. */
     void tick(boolean movesWait) {
         targets.values().removeIf(target -> !isRecent(Math.max(target.usedMillis, target.straggledMillis)));
-        if (movesWait && shard.membership.hasFourthVersion() && !shard.peers.health.isSlow(shard.self())) {
+        if (movesWait && !shard.peers.health.isSlow(shard.self())) {
             new TreeMap<>(targets).forEach(this::judge);
         }
     }

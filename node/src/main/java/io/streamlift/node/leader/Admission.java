@@ -23,7 +23,6 @@ final class Admission {
         ON_STANDBY,
         RESTORE_UNFINISHED,
         WRONG_POSITION,
-        CANNOT_ERASE_YET,
         ERASES_NO_EVENT,
         MAY_REPEAT_UNRESTORED,
         LEADER_DISK_FULL,
@@ -43,14 +42,11 @@ final class Admission {
             return Verdict.ON_STANDBY;
         }
         // Before the position, since the end of half a stream is no answer to a writer's condition.
-        if (record.recovery().isUnfinishedAt(end) && !append.isImport() && shard.membership.hasFourthVersion()) {
+        if (record.recovery().isUnfinishedAt(end) && !append.isImport()) {
             return Verdict.RESTORE_UNFINISHED;
         }
         if (!Request.isAsExpected(append.expected(), record.retention(), end)) {
             return Verdict.WRONG_POSITION;
-        }
-        if (append.events().hasMarks() && !shard.membership.hasFourthVersion()) {
-            return Verdict.CANNOT_ERASE_YET;
         }
         if (append.isErasure() && !ErasureRule.allows(append, record.retention(), end)) {
             return Verdict.ERASES_NO_EVENT;

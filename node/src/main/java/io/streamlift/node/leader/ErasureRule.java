@@ -10,9 +10,6 @@ import io.streamlift.protocol.cluster.Retention;
  * bring a deleted stream back, as an append would.
  */
 final class ErasureRule {
-    static final String TOO_EARLY =
-            "erasing needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`";
-
     private ErasureRule() {}
 
     static boolean allows(Request.Append erasure, Retention retention, long end) {

@@ -62,8 +62,7 @@ final class Tails implements Subscription.Source {
         if (last >= expiry.firstKept() && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
         } else if (last >= replica.log().committed().position()
-                && replica.record().recovery().isUnfinishedAt(last)
-                && shard.membership.hasFourthVersion()) {
+                && replica.record().recovery().isUnfinishedAt(last)) {
             subscription.fail(
                     ErrorCode.REFUSED, "the restore of " + replica.stream() + " has yet to reach position " + last);
         } else {

@@ -183,10 +183,7 @@ final class FailureDetector {
         long silentMillis = Math.min(
                 owedMillis(peer),
                 table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, peer.doubtedAt));
-        peer.silent = silentMillis >= peer.patience.millis()
-                && peer.everAnswered
-                && !peer.down
-                && membership.hasFourthVersion();
+        peer.silent = silentMillis >= peer.patience.millis() && peer.everAnswered && !peer.down;
     }
 
     private long owedMillis(Peer peer) {

@@ -44,11 +44,6 @@ public final class Membership {
         this.feed = booted.feed();
     }
 
-    /** Whether every server follows the rules that came after the third release. A file must also wait for the identity's flush. */
-    public boolean hasFourthVersion() {
-        return clusterVersion >= ClusterVersion.FOURTH;
-    }
-
     /** Whether every server follows the rules that came after the fourth release. A file must also wait for the identity's flush. */
     public boolean hasFifthVersion() {
         return clusterVersion >= ClusterVersion.FIFTH;
@@ -122,7 +117,7 @@ public final class Membership {
 
     /** Whether the operator's vouch lets this node's streams exclude the members that they wait for. */
     public boolean mayExclude() {
-        return disk.isVouchedFor() && hasFourthVersion();
+        return disk.isVouchedFor();
     }
 
     /** Notes that a stream may go on without those peers because of the vouch. */
@@ -133,11 +128,6 @@ public final class Membership {
     /** All that have been noted in this boot. Any thread. */
     public NodeList excluded() {
         return excluded;
-    }
-
-    /** Servers of the third release cannot exclude a member, so until the cluster is finalized a vouch ends every doubt. */
-    public boolean isProvenByVouch() {
-        return disk.isVouchedFor() && !hasFourthVersion();
     }
 
     /**
@@ -168,7 +158,7 @@ public final class Membership {
         if (view.needsRetiredDisk(state.record())) {
             return state.record().quorum().filter(view::isRetired);
         }
-        if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot || isProvenByVouch()) {
+        if ((toCompare.isEmpty() && state.waitsFor().isEmpty()) || state.provenBoot() == boot) {
             return NodeList.EMPTY;
         }
         NodeList others = state.record().nodes().filter(node -> node != self && !view.isRetired(node));

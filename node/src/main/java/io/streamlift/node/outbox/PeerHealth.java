@@ -108,7 +108,7 @@ public final class PeerHealth {
                     .map(peer -> new Demotion.Reading(peer.jitterPerMille, peer.demoted))
                     .toList();
         }
-        demotion.judge(elapsedMillis, others, membership.hasFourthVersion() && host.allowsDemotion());
+        demotion.judge(elapsedMillis, others, host.allowsDemotion());
         if (demotion.isInForce() && !before) {
             stats.count(Stat.DEMOTIONS);
         }

@@ -62,9 +62,7 @@ public final class Restorer {
             WireReader in = new WireReader(request.notes());
             notes = CopyNotes.read(in);
             copy = new Copy(request.epoch(), request.copyStart(), Point.ofRank(request.rank()));
-            ballot = in.hasMore() && shard.membership.hasFourthVersion()
-                    ? Ballot.read(in, Ballot.NONE)
-                    : copy.end.ballot();
+            ballot = in.hasMore() ? Ballot.read(in, Ballot.NONE) : copy.end.ballot();
         } catch (MalformedException e) {
             caller.send(new Response.Failure(
                     request.id(), ErrorCode.INVALID, "that is not the rank of a copy, or not its notes"));

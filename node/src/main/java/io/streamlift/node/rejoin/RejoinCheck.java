@@ -46,9 +46,8 @@ public final class RejoinCheck {
     }
 
     public void tick() {
-        comparison.tick(peer -> home.membership.view().isRetired(peer)
-                || home.membership.disk() == DiskStanding.RELEASED
-                || home.membership.isProvenByVouch());
+        comparison.tick(
+                peer -> home.membership.view().isRetired(peer) || home.membership.disk() == DiskStanding.RELEASED);
         home.stats.set(Stat.PEERS_TO_COMPARE, comparison.peersLeft());
     }
 

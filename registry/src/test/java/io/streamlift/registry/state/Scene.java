@@ -84,6 +84,7 @@ final class Scene {
         List<WitnessSet.Closing> inquiries = List.of();
         List<DiskWatermark> witnessed = List.of(new DiskWatermark(NodeList.NOBODY, 0, 0));
         boolean whole;
+        boolean hasCompared = true;
         /** Those of its build, or null if it runs the same as the registry. */
         @Nullable
         VersionRange versions;
@@ -244,7 +245,7 @@ final class Scene {
     }
 
     Pulse beat(Node node) {
-        Pulse pulse = (Pulse) ask(heartbeatOf(node, deadPeersOf(node), false, true));
+        Pulse pulse = (Pulse) ask(heartbeatOf(node, deadPeersOf(node), false, node.hasCompared));
         node.probe = pulse.probe() == null ? node.probe : pulse.probe().number();
         node.viewVersion =
                 pulse.view() == null ? node.viewVersion : pulse.view().version();

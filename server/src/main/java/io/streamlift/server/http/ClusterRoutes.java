@@ -102,7 +102,7 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         CompletableFuture<ClusterReport> reported = admin().report();
         return admin().versions()
                 .thenCompose(versions -> reported.thenCombineAsync(
-                        admin().maintenance(versions),
+                        admin().maintenance(),
                         (report, maintenance) -> Reply.json(out -> writeCluster(report, versions, maintenance, out)),
                         request.thread()));
     }

@@ -21,10 +21,5 @@ public interface Endpoint {
 
     void linkBroke(int peer);
 
-    /** Whether its peers know the signals by which two links share a socket. */
-    default boolean mayShareSockets() {
-        return false;
-    }
-
     Session connect(ClientLink link);
 }

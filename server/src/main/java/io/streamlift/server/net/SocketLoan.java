@@ -3,7 +3,6 @@ package io.streamlift.server.net;
 import io.netty.channel.ChannelFutureListener;
 import io.streamlift.protocol.wire.ByteView;
 import io.streamlift.server.net.LinkSignal.Kind;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ final class SocketLoan {
     private static final long ASK_AGAIN_NANOS = 2_000_000_000L;
 
     private final FrameWriter own;
-    private final BooleanSupplier mayBorrow;
+    private final boolean mayBorrow;
     private final ChannelFutureListener onLoss;
 
     /** The last socket that was lent, also after the loan has ended. */
@@ -48,7 +47,7 @@ final class SocketLoan {
     private long markNanos;
 
     /** {@code fail} runs if a socket closes while it is borrowed, since frames may then have been lost. */
-    SocketLoan(FrameWriter own, BooleanSupplier mayBorrow, Runnable fail, long nowNanos) {
+    SocketLoan(FrameWriter own, boolean mayBorrow, Runnable fail, long nowNanos) {
         this.own = own;
         this.mayBorrow = mayBorrow;
         onLoss = _ -> {
@@ -80,7 +79,7 @@ final class SocketLoan {
             return;
         }
         own.write(frame);
-        if (++framesInPeriod == BUSY_FRAMES && nowNanos - askedNanos >= ASK_AGAIN_NANOS && mayBorrow.getAsBoolean()) {
+        if (++framesInPeriod == BUSY_FRAMES && nowNanos - askedNanos >= ASK_AGAIN_NANOS && mayBorrow) {
             askedNanos = nowNanos;
             own.write(new LinkSignal(Kind.ASK, nowNanos).encode());
         }

@@ -65,12 +65,7 @@ class SocketLoanTest {
     }
 
     @Test
-    void busyPeersComeToShareOneSocketOnceTheyMay() throws Exception {
-        borrower.mayShare = false;
-        exchange(500);
-        assertThat(borrower.proxy.returnedBytes).hasValueLessThan(10L * FRAME_BYTES);
-
-        borrower.mayShare = true;
+    void busyPeersComeToShareOneSocket() throws Exception {
         exchangeUntilShared();
         assertAllArriveInOrder();
         assertThat(lender.proxy.returnedBytes).hasValueLessThan(10L * FRAME_BYTES);
@@ -223,7 +218,6 @@ class SocketLoanTest {
         final NativePort port;
         final StallingProxy proxy;
         final PeerLinks links;
-        volatile boolean mayShare = true;
         int sent;
         int countedFrom;
         private final int id;
@@ -272,11 +266,6 @@ class SocketLoanTest {
         @Override
         public void linkBroke(int peer) {
             breaks.incrementAndGet();
-        }
-
-        @Override
-        public boolean mayShareSockets() {
-            return mayShare;
         }
 
         @Override

@@ -9,12 +9,8 @@ import io.streamlift.local.Build;
 import io.streamlift.local.ClusterOptions;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
-import io.streamlift.protocol.access.Grant;
-import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
@@ -99,15 +95,6 @@ class RollingUpgradeTest {
         cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
         assertThat(cluster.cli("node list").succeeded().out()).contains("at version " + FROM + ". 5 of 6 servers");
         restart(node, NEWER);
-
-        // The older members must find no such command in the log when they come back.
-        var token = new AdminRequest.RestoreToken(
-                new TokenInfo(9, "old", List.of(Grant.EVERYTHING), "9".repeat(64), 1, false));
-        assertThat(cluster.client.admin().send(token, RegistryReply.Tokens.class))
-                .failsWithin(TestCluster.PATIENCE)
-                .withThrowableThat()
-                .withMessageContaining("only after 'cluster finalize'");
-        cluster.cli("token limit 9 --requests 1").failedSaying("cluster finalize");
     }
 
     @Test

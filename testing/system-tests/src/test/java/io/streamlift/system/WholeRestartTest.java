@@ -16,7 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster at version 2 cannot roll onto this build. An operator who tries loses nothing, and is told what to do. */
+/** A cluster at version 2 or 3 cannot roll onto this build. An operator who tries loses nothing, and is told what to do. */
 class WholeRestartTest {
     private static final List<String> STREAMS = TestCluster.names("chat/", 12);
 
@@ -38,12 +38,20 @@ class WholeRestartTest {
     }
 
     @Test
-    void soIsOneOfTheThirdReleaseThatWasNeverFinalized() throws Exception {
+    void soIsOneOfTheThirdRelease() throws Exception {
         Build third = Release.THIRD.build(scratch);
-        try (TestCluster cluster = start("whole-restart-third", Release.SECOND.build(scratch))) {
-            new OldCluster(cluster.local).restartOn(third);
-
+        try (TestCluster cluster = start("whole-restart-third", third)) {
             tryToRollAndThenRestart(cluster, third);
+        }
+    }
+
+    @Test
+    void soIsOneOfTheFourthReleaseThatWasNeverFinalized() throws Exception {
+        Build fourth = Release.FOURTH.build(scratch);
+        try (TestCluster cluster = start("whole-restart-fourth", Release.THIRD.build(scratch))) {
+            new OldCluster(cluster.local).restartOn(fourth);
+
+            tryToRollAndThenRestart(cluster, fourth);
         }
     }
 

@@ -8,7 +8,6 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.Event;
@@ -16,7 +15,6 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.sim.check.Append;
 import io.streamlift.sim.check.Erasing;
-import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -136,22 +134,6 @@ class ErasureTest {
                             Response.Failure.class,
                             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.INVALID));
         }
-    }
-
-    @Test
-    void nothingIsErasedBeforeTheFourthVersion() {
-        SimulatedCluster older = SimulatedCluster.of(SEED);
-        older.registry().foundAtVersion(ClusterVersion.THIRD);
-        older.addNode("a", Hardware.ordinary("zone", 1));
-        older.startAll();
-        SimStream old = older.createStreamOn("a");
-        old.appendAndAwaitAck("kept");
-
-        Response answer =
-                older.await(older.node("a").door().append(old, old.history().prepareErasure(new UUID(1, 1), 0), true));
-
-        assertThat(((Response.Failure) answer).message()).contains("cluster finalize");
-        assertThat(old.readAll()).containsExactly("kept");
     }
 
     @Test
