@@ -134,7 +134,11 @@ public final class StreamliftClient implements AutoCloseable {
      */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
         if (events.hasMarks()) {
-            return append(stream, expected, EventBlock.of(events.toEvents(0).stream().map(StoredEvent::event).toList()));
+            return append(
+                    stream,
+                    expected,
+                    EventBlock.of(
+                            events.toEvents(0).stream().map(StoredEvent::event).toList()));
         }
         if (expected < ANY_POSITION) {
             return invalidAppend("an expected position cannot be " + expected, false);

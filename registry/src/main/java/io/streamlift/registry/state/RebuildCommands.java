@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.cluster.VersionRange;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.Limits;
@@ -120,7 +121,8 @@ final class RebuildCommands {
         NodeEntry node = nodes.add(saved.token(), info.name());
         nodes.setInfo(
                 new NodeInfo(info.id(), info.name(), info.zone(), info.address(), info.http(), NodeInfo.State.DOWN));
-        node.versions = ClusterVersion.SERVED;
+        // Not this build's own, or a member of a later release would replay the rebuild with another result.
+        node.versions = VersionRange.ofBuild(tables.globals.clusterVersion);
         node.boot = saved.boot();
         node.witnessedBoot = saved.boot();
         node.witnessedPosition = saved.durablePosition();

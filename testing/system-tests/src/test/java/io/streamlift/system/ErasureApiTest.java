@@ -80,10 +80,14 @@ class ErasureApiTest {
         append("forwarded/1", "kept");
         EventBlock delivered = EventBlock.erasing(Erasure.of(UUID.randomUUID(), 0));
 
-        assertThat(cluster.client.append(StreamName.of("forwarded/1"), StreamliftClient.ANY_POSITION, delivered).join())
+        assertThat(cluster.client
+                        .append(StreamName.of("forwarded/1"), StreamliftClient.ANY_POSITION, delivered)
+                        .join())
                 .isEqualTo(new AppendResult.Appended(1, 2));
 
-        assertThat(cluster.readAll("forwarded/1")).hasSize(2).allMatch(event -> event.kind() == StoredEvent.Kind.ORDINARY);
+        assertThat(cluster.readAll("forwarded/1"))
+                .hasSize(2)
+                .allMatch(event -> event.kind() == StoredEvent.Kind.ORDINARY);
     }
 
     @Test

@@ -131,7 +131,9 @@ class ReleasedDataTest {
                 source.cli("cluster finalize").succeeded();
                 assertContents(standby.local);
                 source.appendToEach(List.of("kept/1"));
-                eventually("the mirror goes on", () -> standby.readAll("kept/1").getLast().position() == 10);
+                eventually(
+                        "the mirror goes on",
+                        () -> standby.readAll("kept/1").getLast().position() == 10);
                 eventually(
                         "the mirror is well", () -> standby.cli("mirror status").exitCode() == 0);
             } finally {
@@ -140,7 +142,9 @@ class ReleasedDataTest {
 
             standby.cli("mirror promote").succeeded();
 
-            assertThat(standby.readAll("kept/1")).extracting(event -> event.position()).containsExactly(8L, 9L, 10L);
+            assertThat(standby.readAll("kept/1"))
+                    .extracting(event -> event.position())
+                    .containsExactly(8L, 9L, 10L);
             assertThat(standby.cli("token list").succeeded().out()).contains("reader");
             standby.appendToEach(List.of("one/0", "three/0", "kept/1", "new"));
         }
