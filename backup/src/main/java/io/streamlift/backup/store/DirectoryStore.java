@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.file.DurableFiles;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;

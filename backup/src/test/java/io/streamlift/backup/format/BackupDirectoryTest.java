@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.backup.store.DataWriter;
-import io.streamlift.backup.store.DurableFiles;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.streamlift.cli.rebuild;
 
-import io.streamlift.backup.store.DurableFiles;
+import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.protocol.rebuild.Inventory;
 import io.streamlift.protocol.rebuild.RegistryExport;
 import io.streamlift.protocol.wire.Bytes;

@@ -1,13 +1,12 @@
 package io.streamlift.cli.stream;
 
 import io.streamlift.client.Checkpoint;
+import io.streamlift.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 
 /** A file with one line, which says how far a tail has come. */
@@ -25,15 +24,8 @@ record CheckpointFile(Path path) {
 
     /** After a power cut the file has this checkpoint or an earlier one, and is never empty. */
     void write(Checkpoint checkpoint) {
-        Path draft = path.resolveSibling(path.getFileName() + ".draft");
         try {
-            Files.writeString(
-                    draft,
-                    checkpoint + "\n",
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.DSYNC);
-            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replace(path, checkpoint + "\n");
         } catch (IOException e) {
             throw new UncheckedIOException("the checkpoint cannot be written to " + path, e);
         }

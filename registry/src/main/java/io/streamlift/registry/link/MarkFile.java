@@ -1,5 +1,6 @@
 package io.streamlift.registry.link;
 
+import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.protocol.wire.WireReader;
@@ -8,12 +9,8 @@ import io.streamlift.storage.file.Checksums;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -104,16 +101,9 @@ public final class MarkFile {
         writingSinceNanos = System.nanoTime();
         writing = true;
         try {
-            if (Files.notExists(path)) {
-                create(bytes);
-            } else {
-                overwrite(path, bytes);
-            }
+            DurableFiles.overwrite(path, bytes);
             if (!nameIsDurable) {
-                try (FileChannel entries =
-                        FileChannel.open(path.toAbsolutePath().getParent())) {
-                    entries.force(true);
-                }
+                DurableFiles.flushParentOf(path);
                 nameIsDurable = true;
             }
             failing = false;
@@ -122,23 +112,10 @@ public final class MarkFile {
                 LOG.warn("Cannot save the registry's position in {}: {}", path, e.toString());
             }
             failing = true;
+            nameIsDurable = false;
         }
         writing = false;
         return !failing;
-    }
-
-    private void create(byte[] bytes) throws IOException {
-        Path draft = path.resolveSibling(path.getFileName() + ".tmp");
-        overwrite(draft, bytes);
-        nameIsDurable = false;
-        Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    private static void overwrite(Path path, byte[] bytes) throws IOException {
-        try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            file.write(ByteBuffer.wrap(bytes), 0);
-            file.force(false);
-        }
     }
 
     /** The first release wrote one copy. */

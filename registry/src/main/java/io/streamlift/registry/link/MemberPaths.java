@@ -87,6 +87,9 @@ final class MemberPaths {
     }
 
     void close() {
+        if (remembered != null) {
+            remembered.close();
+        }
         List.copyOf(pending).forEach(Connection::close);
     }
 

@@ -215,6 +215,9 @@ final class Members {
 
     void close() {
         paths.close();
+        if (file != null) {
+            file.close();
+        }
         List.copyOf(connections.values()).forEach(Connection::close);
     }
 

@@ -1,25 +1,26 @@
 package io.streamlift.registry.link;
 
+import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.protocol.wire.Hello;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.util.AtomicFileOutputStream;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The file in which a node keeps the registry members that it last knew, so that it finds them after a restart even if
  * none is at a configured address any more. The first line is the cluster's id, and each further line an address. It is
- * only a hint, so a file that cannot be read or written stops nothing.
+ * only a hint, so a file that cannot be read or written stops nothing. A write that fails is tried again.
  */
 public final class MembersFile {
     private static final Logger LOG = LoggerFactory.getLogger(MembersFile.class);
+
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
     /** The addresses of one cluster's registry members. */
     record Contents(UUID cluster, List<String> addresses) {
@@ -28,7 +29,8 @@ public final class MembersFile {
 
     private final Path path;
     private Contents latest;
-    private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+    private boolean writing;
+    private boolean closed;
 
     /** Reads the file, if there is one. */
     public MembersFile(Path path) {
@@ -46,25 +48,55 @@ public final class MembersFile {
         return new MembersFile(path.resolveSibling(path.getFileName() + ".relays"));
     }
 
-    Contents contents() {
+    synchronized Contents contents() {
         return latest;
     }
 
-    /** Writes in the background, in order, so that a slow disk holds up no heartbeat. For the link's thread. */
-    void save(Contents contents) {
+    /** Writes in the background, so that a slow disk holds up no heartbeat. */
+    synchronized void save(Contents contents) {
         if (!contents.equals(latest)) {
             latest = contents;
-            written = written.thenRunAsync(() -> write(contents), Thread::startVirtualThread);
+            if (!writing) {
+                writing = true;
+                Thread.startVirtualThread(this::writeUntilSaved);
+            }
         }
     }
 
-    private void write(Contents contents) {
-        String text = contents.cluster + "\n" + String.join("\n", contents.addresses) + "\n";
-        try (OutputStream out = new AtomicFileOutputStream(path.toFile())) {
-            out.write(text.getBytes(StandardCharsets.UTF_8));
-        } catch (IOException e) {
-            LOG.warn("Cannot save the registry's members in {}; keep --registry up to date: {}", path, e.toString());
+    /** Gives up a write that has failed. */
+    synchronized void close() {
+        closed = true;
+    }
+
+    private void writeUntilSaved() {
+        boolean warned = false;
+        while (true) {
+            Contents contents = contents();
+            try {
+                DurableFiles.replace(path, contents.cluster + "\n" + String.join("\n", contents.addresses) + "\n");
+                if (endsWriting(contents)) {
+                    return;
+                }
+            } catch (IOException e) {
+                if (!warned) {
+                    LOG.warn("Cannot save the registry's members in {}, and will go on trying: {}", path, e.toString());
+                }
+                warned = true;
+                LockSupport.parkNanos(RETRY_AFTER.toNanos());
+                if (isClosed()) {
+                    return;
+                }
+            }
         }
+    }
+
+    private synchronized boolean endsWriting(Contents written) {
+        writing = !written.equals(latest);
+        return !writing;
+    }
+
+    private synchronized boolean isClosed() {
+        return closed;
     }
 
     private static Contents read(Path path) {

@@ -205,8 +205,8 @@ final class FollowerAppender extends LogAppenderBase {
     private Sent send(@Nullable TermIndex previous, List<LogEntryProto> entries) throws IOException {
         sentRound = rounds.latest();
         sentNanos = System.nanoTime();
-        AppendEntriesRequestProto request = getLeaderState()
-                .newAppendEntriesRequestProto(getFollower(), entries, previous, callIds.getAndIncrement());
+        AppendEntriesRequestProto request = Logs.withCheckedCommit(getLeaderState()
+                .newAppendEntriesRequestProto(getFollower(), entries, previous, callIds.getAndIncrement()));
         // The entries were read without a lock, and might be a later leader's.
         if (!isRunning() || request.getLeaderTerm() != term) {
             throw new IOException("this member leads no more");

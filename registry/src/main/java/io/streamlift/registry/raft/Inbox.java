@@ -42,7 +42,10 @@ final class Inbox {
 
     private final LogFetchHandler fetchHandler;
 
-    /** One thread, since Ratis writes to disk in these calls and they must keep their order. */
+    /**
+     * One thread, since Ratis writes to disk in these calls and they must keep their order. Ratis appends a batch some time after it has
+     * checked the term. Only its own timer knows not to stand meanwhile, so nothing else may call an election.
+     */
     private final ExecutorService thread = new ThreadPoolExecutor(
             1,
             1,
@@ -103,7 +106,8 @@ final class Inbox {
                 yield CompletableFuture.completedFuture(vote(server, request));
             }
             case APPEND, URGENT_APPEND -> {
-                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
+                AppendEntriesRequestProto request =
+                        Logs.withCheckedCommit(AppendEntriesRequestProto.parseFrom(message.payload()));
                 requireLeaderAllowed(request.getLeaderTerm());
                 grantedTrials.clear();
                 if (request.getEntriesCount() > 0) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -58,6 +59,18 @@ final class Logs {
             bytes += entry.getSerializedSize();
         }
         return entries;
+    }
+
+    /**
+     * A follower may commit only what the message shows it to share with the leader. Ratis takes a missing previous entry for entry 0, and
+     * so would commit one entry more, which may be an earlier leader's. Both ends apply this, since the other may run 0.4.0.
+     */
+    static AppendEntriesRequestProto withCheckedCommit(AppendEntriesRequestProto request) {
+        return request.hasPreviousLog()
+                ? request
+                : request.toBuilder()
+                        .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
+                        .build();
     }
 
     /** Where to go on for a member that gave this answer. What it has committed it needs no more, if only as a snapshot. */

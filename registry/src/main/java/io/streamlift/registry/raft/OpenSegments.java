@@ -1,13 +1,10 @@
 package io.streamlift.registry.raft;
 
+import io.streamlift.protocol.file.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +13,6 @@ import java.util.stream.Stream;
  */
 final class OpenSegments {
     private static final String PREFIX = "log_inprogress_";
-    private static final String DRAFT = "segment.draft";
     private static final int MAX_READS = 4;
 
     interface Read {
@@ -29,8 +25,7 @@ final class OpenSegments {
      * Replaces each by a flushed copy, before Ratis starts. A flush alone is not enough: after one has failed, the kernel
      * may keep the pages and never write them.
      */
-    static void makeDurable(Path logDirectory, UUID group) throws IOException {
-        Path current = logDirectory.resolve(group.toString()).resolve("current");
+    static void makeDurable(Path current) throws IOException {
         if (Files.notExists(current)) {
             return;
         }
@@ -38,13 +33,11 @@ final class OpenSegments {
             for (Path file : files.toList()) {
                 if (file.getFileName().toString().startsWith(PREFIX)) {
                     // Through memory, since a file system may copy a file by sharing its blocks on the disk.
-                    Path draft = Files.write(current.resolve(DRAFT), readAgreeing(() -> Files.readAllBytes(file)));
-                    force(draft);
-                    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+                    DurableFiles.replace(file, readAgreeing(() -> Files.readAllBytes(file)));
                 }
             }
         }
-        force(current);
+        DurableFiles.flushParentOf(current.resolve(PREFIX));
     }
 
     /** The copy takes the place of the file, so one wrong read must not get into it. */
@@ -58,11 +51,5 @@ final class OpenSegments {
             previous = bytes;
         }
         throw new IOException("the open segment of the Raft log reads differently each time");
-    }
-
-    private static void force(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 }

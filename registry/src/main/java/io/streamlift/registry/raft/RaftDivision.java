@@ -13,6 +13,7 @@ import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -89,7 +90,10 @@ public final class RaftDivision implements AutoCloseable {
         group = RaftGroupId.valueOf(setup.group());
         transport = new Transport(carrier, setup.floor(), kept);
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
-        OpenSegments.makeDurable(RaftSetup.logDirectory(setup.directory()), setup.group());
+        Path current = RaftSetup.currentDirectory(setup.directory(), setup.group());
+        OpenSegments.makeDurable(current);
+        VoteFile.repair(current);
+        VotersFile.repair(current);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.id()))
                 .setGroup(RaftGroup.valueOf(group, founder ? toRatis(founders) : List.of()))
@@ -102,6 +106,7 @@ public final class RaftDivision implements AutoCloseable {
         try {
             server.start();
             division = server.getDivision(group);
+            machine.closeWith(RatisInternals.cacheEvictorOf(division.getRaftLog()));
         } catch (IOException | RuntimeException e) {
             stopServer();
             throw e;
@@ -135,10 +140,6 @@ public final class RaftDivision implements AutoCloseable {
         if (snapshot != null) {
             var _ = machine.verify(snapshot);
         }
-    }
-
-    ElectionTimer newVigil() {
-        return new ElectionTimer(division, transport);
     }
 
     /** Only for a member that stands by. */
@@ -226,11 +227,11 @@ public final class RaftDivision implements AutoCloseable {
                         .findAny();
     }
 
-    /** Rises several times a second while there is a leader with a majority, since it commits ticks. */
     public long term() {
         return division.getInfo().getCurrentTerm();
     }
 
+    /** Rises several times a second while there is a leader with a majority, since it commits ticks. */
     public long appliedIndex() {
         return division.getInfo().getLastAppliedIndex();
     }
@@ -345,7 +346,7 @@ public final class RaftDivision implements AutoCloseable {
                 .orTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Closing Ratis's log can deadlock (RATIS-2719). This then throws, and the process must end, since it still holds the directory. */
+    /** A close that waits for a stalled disk throws, and the process must end, since it still holds the directory. */
     @Override
     public void close() throws IOException {
         BoundedClose.within(CLOSE_LIMIT, "Ratis", () -> {
@@ -399,7 +400,7 @@ public final class RaftDivision implements AutoCloseable {
                 .toList();
     }
 
-    private static List<Peer> fromRatis(Collection<RaftPeer> peers) {
+    static List<Peer> fromRatis(Collection<RaftPeer> peers) {
         return peers.stream()
                 .map(peer -> new Peer(peer.getId().toString(), peer.getAddress()))
                 .sorted(Comparator.comparing(Peer::id))

@@ -24,4 +24,9 @@ public record RaftSetup(
     static Path logDirectory(Path directory) {
         return directory.resolve("raft");
     }
+
+    /** Where Ratis keeps one group's log segments, vote and voters. */
+    static Path currentDirectory(Path directory, UUID group) {
+        return logDirectory(directory).resolve(group.toString()).resolve("current");
+    }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -33,6 +35,7 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +75,8 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile @Nullable SnapshotChunkProto receiving;
     private volatile long transferTerm = NO_TRANSFER;
     private volatile boolean closed;
+    private volatile @Nullable VotersFile voters;
+    private volatile @Nullable AwaitToRun cacheEvictor;
 
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
 
@@ -196,6 +201,16 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
+        Path current = storage.getStorageDir().getCurrentDir().toPath();
+        RaftServer.Division division = server.getDivision(group);
+        RatisInternals.setMetadataFile(
+                storage,
+                new VoteFile(
+                        current,
+                        storage.getMetadataFile().getMetadata(),
+                        () -> Logs.end(division).term(),
+                        onFailure));
+        voters = new VotersFile(current);
         snapshots.init(storage);
         load();
     }
@@ -280,9 +295,34 @@ final class RatisStateMachine extends BaseStateMachine {
         onFailure.accept("cannot write the registry's log", cause);
     }
 
+    /** Ratis has just tried to store them, and only logs a failure. */
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        try {
+            requireNonNull(voters)
+                    .confirm(LogEntryProto.newBuilder()
+                            .setTerm(term)
+                            .setIndex(index)
+                            .setConfigurationEntry(configuration)
+                            .build());
+        } catch (IOException e) {
+            onFailure.accept("cannot write the registry's voters", e);
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Ratis closes its log after this state machine, whoever began the close. It would then wait for that thread while it holds a lock
+     * that the thread needs (RATIS-2719).
+     */
+    void closeWith(AwaitToRun evictor) {
+        cacheEvictor = evictor;
+    }
+
     @Override
     public void close() {
         closed = true;
+        Optional.ofNullable(cacheEvictor).ifPresent(AwaitToRun::close);
         state.close();
     }
 

@@ -50,7 +50,6 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private final LiveState state = new LiveState();
     private final RaftDivision raft;
     private final NodeEventLogger nodeEvents = new NodeEventLogger();
-    private final ElectionTimer electionTimer;
     private final Proposer proposer;
     private final ReadBarrier barrier;
     private final ReadBarrier commitBarrier;
@@ -89,7 +88,6 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), kept, onFailure));
         proposer = new Proposer(
                 requests -> raft.commit(stamp(requests)), raft::hasStraggler, leaderThread, System::nanoTime);
-        electionTimer = raft.newVigil();
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         commitBarrier = new ReadBarrier(this::commitTick, barrierThread);
         scheduleTick(0);
@@ -275,7 +273,6 @@ public final class ReplicatedRegistry implements AutoCloseable {
     private void tick() {
         if (!raft.isLeader()) {
             scheduleTick(FOLLOWER_CHECK_MILLIS);
-            electionTimer.look(leaderThread);
             if (raft.knowsLeader() && raft.hasCaughtUp()) {
                 observeClock();
             }

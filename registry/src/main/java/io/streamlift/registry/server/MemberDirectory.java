@@ -2,11 +2,13 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.registry.link.MarkFile;
+import io.streamlift.registry.raft.VotersFile;
 import io.streamlift.registry.wire.Peer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -19,11 +21,13 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A member's data directory, locked against other processes, and the note of whose it is. */
 final class MemberDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
     private static final String LOCK = "lock";
     private static final String NOTE = "member.properties";
 
@@ -53,7 +57,9 @@ final class MemberDirectory implements AutoCloseable {
         this.path = path;
         this.lock = lock;
         takeLock();
-        membership = Files.notExists(path.resolve(NOTE)) ? null : read(path, name);
+        membership = Files.notExists(path.resolve(NOTE))
+                ? null
+                : Files.size(path.resolve(NOTE)) == 0 ? recover(path, name) : read(path, name);
         if (!Files.notExists(path.resolve(UNFIT))) {
             unfit = new String(Files.readAllBytes(path.resolve(UNFIT)), StandardCharsets.UTF_8).strip();
         }
@@ -102,10 +108,7 @@ final class MemberDirectory implements AutoCloseable {
     /** From now on, and after a restart too, the member counts as one that has lost its disk. Nothing is deleted. */
     synchronized void markUnfit(String reason) throws IOException {
         unfit = reason;
-        try (OutputStream out = new AtomicFileOutputStream(path.resolve(UNFIT).toFile())) {
-            out.write((reason + "\n").getBytes(StandardCharsets.UTF_8));
-        }
-        forceEntries();
+        DurableFiles.replace(path.resolve(UNFIT), reason + "\n");
     }
 
     /** Makes earlier releases refuse the directory. It must come before this release's commands can reach the log. */
@@ -121,18 +124,11 @@ final class MemberDirectory implements AutoCloseable {
         note.setProperty("group", next.group().toString());
         note.setProperty("id", next.id());
         next.founders().forEach(peer -> note.setProperty("founder." + peer.id(), peer.address()));
-        try (OutputStream out = new AtomicFileOutputStream(path.resolve(NOTE).toFile())) {
-            note.store(out, "A member of a Streamlift registry. Do not edit.");
-        }
-        forceEntries();
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        note.store(out, "A member of a Streamlift registry. Do not edit.");
+        DurableFiles.replace(path.resolve(NOTE), out.toByteArray());
         membership = next;
         formatIsRaised = true;
-    }
-
-    private void forceEntries() throws IOException {
-        try (FileChannel entries = FileChannel.open(path, StandardOpenOption.READ)) {
-            entries.force(true);
-        }
     }
 
     @Override
@@ -154,13 +150,30 @@ final class MemberDirectory implements AutoCloseable {
 
     /** A new volume may come with hidden entries, such as {@code .snapshot}. */
     private static void requireBlank(Path path) throws IOException {
-        Set<String> harmless = Set.of(LOCK, NOTE + AtomicFileOutputStream.TMP_EXTENSION, "lost+found");
+        Set<String> harmless = Set.of(LOCK, NOTE + ".tmp", "lost+found");
         try (Stream<Path> entries = Files.list(path)) {
             if (entries.map(entry -> entry.getFileName().toString())
                     .anyMatch(name -> !name.startsWith(".") && !harmless.contains(name))) {
                 throw new IOException("the data directory " + path + " is not empty, and is not a registry member's");
             }
         }
+    }
+
+    /** On a full disk, 0.4.0 emptied the note. The log says whose it is, and no start trusts it to be the latest anyway. */
+    private static @Nullable Membership recover(Path path, String name) throws IOException {
+        LOG.warn(
+                "{} is empty, as a full disk left it in 0.4.0. The member takes its identity from its log",
+                path.resolve(NOTE));
+        return VotersFile.readAny(path)
+                .map(stored -> new Membership(
+                        stored.group(),
+                        stored.voters().stream()
+                                .filter(voter -> voter.name().equals(name))
+                                .findAny()
+                                .orElseGet(() -> Peer.fresh(name, ""))
+                                .id(),
+                        stored.voters()))
+                .orElse(null);
     }
 
     private static Membership read(Path path, String name) throws IOException {

@@ -3,6 +3,7 @@ package io.streamlift.registry.raft;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -12,7 +13,9 @@ import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +28,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,9 @@ class ReplicatedRegistryTest {
 
     /** Ratis's hook at the start of the thread that writes its log. */
     private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";
+
+    /** Ratis's hook between a follower's check of a message and its answer. */
+    private static final String OPEN_APPEND = "RaftServerImpl.appendEntries.logComplete";
 
     private static final List<Peer> PEERS = Stream.of("a", "b", "c")
             .map(name -> new Peer(name + "@1", name + ":1"))
@@ -182,6 +190,75 @@ class ReplicatedRegistryTest {
         long index = leader.nextIndex();
         await(() -> leader.flushes(PEERS.get(1), index).join());
         assertThat(leader.flushes(PEERS.get(2), index).join()).isFalse();
+    }
+
+    /** If it were elected, it would write the old leader's batch over its own entries. */
+    @Test
+    void aFollowerCallsNoElectionWhileItHasAnAppendOpen() throws Exception {
+        startWithLeaderA();
+        RaftDivision b = requireNonNull(byAddress.get("b:1")).raft();
+        await(() -> b.appliedIndex() > 0);
+        CompletableFuture<Void> open = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        CodeInjectionForTesting.put(OPEN_APPEND, (member, _, _) -> {
+            if (String.valueOf(member).equals("b@1")) {
+                open.complete(null);
+                released.join();
+            }
+            return true;
+        });
+        try {
+            open.join();
+            long term = b.term();
+            cutOff.add("a:1");
+            mayNotStand.remove("b:1");
+            Thread.sleep(3_000);
+            assertThat(b.term()).isEqualTo(term);
+        } finally {
+            released.complete(null);
+            CodeInjectionForTesting.remove(OPEN_APPEND);
+        }
+        mayNotStand.clear();
+        RaftDivision c = requireNonNull(byAddress.get("c:1")).raft();
+        await(() -> b.isLeader() || c.isLeader());
+    }
+
+    @Test
+    void aFirstLeaderWhoseFirstEntryNeverLeftCatchesUp() throws Exception {
+        mayNotStand.addAll(List.of("b:1", "c:1"));
+        cannotFlush.addAll(List.of("b:1", "c:1"));
+        RaftDivision a = start(0, VoteWatermark.NONE).raft();
+        RaftDivision b = start(1, VoteWatermark.NONE).raft();
+        RaftDivision c = start(2, VoteWatermark.NONE).raft();
+        await(() -> a.nextIndex() > 0);
+
+        cutOff.add("a:1");
+        cannotFlush.clear();
+        mayNotStand.clear();
+        await(() -> b.appliedIndex() > 1 && c.appliedIndex() > 1);
+        cutOff.clear();
+
+        await(() -> a.appliedIndex() > 1);
+    }
+
+    /** Ratis would wait for that thread while it holds the lock that the thread may be waiting for. */
+    @Test
+    void theEvictorOfTheLogsCacheEndsBeforeTheLogIsClosed() throws Exception {
+        ReplicatedRegistry member = start(0, VoteWatermark.NONE);
+        Field field = RaftDivision.class.getDeclaredField("division");
+        field.setAccessible(true);
+        RaftLogBase log = (RaftLogBase) ((RaftServer.Division) field.get(member.raft())).getRaftLog();
+        Thread evictor = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches("a@1.*cacheEviction.*"))
+                .findAny()
+                .orElseThrow();
+
+        CompletableFuture<Void> closed;
+        try (var _ = log.writeLock()) {
+            closed = CompletableFuture.runAsync(() -> assertDoesNotThrow(member::close));
+            assertThat(evictor.join(Duration.ofSeconds(20))).isTrue();
+        }
+        closed.join();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.streamlift.authority;
 
+import io.streamlift.protocol.file.DurableFiles;
+import io.streamlift.protocol.file.DurableFiles.Text;
 import io.streamlift.protocol.tls.Pem;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
@@ -7,7 +9,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -74,8 +75,9 @@ public final class Authority {
             X509v3CertificateBuilder own = draft(name, name, keys.getPublic(), OWN_LIFE)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
-            writeKey(Files.createDirectories(dir).resolve(KEY_FILE), keys.getPrivate());
-            Files.writeString(dir.resolve(Tls.AUTHORITY_FILE), sign(own, keys.getPrivate()));
+            DurableFiles.replace(
+                    keyText(Files.createDirectories(dir).resolve(KEY_FILE), keys.getPrivate()),
+                    new Text(dir.resolve(Tls.AUTHORITY_FILE), sign(own, keys.getPrivate()), false));
             return new Authority(dir);
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot make an authority in " + dir + ": " + e, e);
@@ -140,9 +142,13 @@ public final class Authority {
 
             Path home = Files.createDirectories(dir.resolve(holder.name()));
             String signed = sign(certificate, Pem.key(dir.resolve(KEY_FILE), issuer));
-            writeKey(home.resolve(Tls.KEY_FILE), keys.getPrivate());
-            Files.writeString(home.resolve(Tls.CERTIFICATE_FILE), signed);
-            Files.writeString(home.resolve(Tls.AUTHORITY_FILE), Files.readString(dir.resolve(Tls.AUTHORITY_FILE)));
+            DurableFiles.replace(
+                    keyText(home.resolve(Tls.KEY_FILE), keys.getPrivate()),
+                    new Text(home.resolve(Tls.CERTIFICATE_FILE), signed, false),
+                    new Text(
+                            home.resolve(Tls.AUTHORITY_FILE),
+                            Files.readString(dir.resolve(Tls.AUTHORITY_FILE)),
+                            false));
             return home;
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot make a certificate for " + holder.name() + ": " + e, e);
@@ -201,11 +207,8 @@ public final class Authority {
         return generator.generateKeyPair();
     }
 
-    /** The file is its owner's alone from the moment it exists. */
-    private static void writeKey(Path file, PrivateKey key) throws IOException {
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, pem("PRIVATE KEY", key.getEncoded()));
+    private static Text keyText(Path file, PrivateKey key) {
+        return new Text(file, pem("PRIVATE KEY", key.getEncoded()), true);
     }
 
     private static String pem(String label, byte[] bytes) {

@@ -8,13 +8,13 @@ import io.streamlift.client.Credentials;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.protocol.tls.Role;
 import io.streamlift.protocol.tls.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 
@@ -72,9 +72,7 @@ final class Keyring {
         try (StreamliftClient client =
                 StreamliftClient.connect(ClientOptions.of(nodes).withCredentials(operator()))) {
             Token token = BlockingClient.await(client.admin().createToken("admin", List.of(Grant.EVERYTHING)));
-            Files.createFile(
-                    tokenFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            Files.writeString(tokenFile, token.text() + "\n");
+            DurableFiles.replace(new DurableFiles.Text(tokenFile, token.text() + "\n", true));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
