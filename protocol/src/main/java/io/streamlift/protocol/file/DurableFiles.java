@@ -88,11 +88,11 @@ public final class DurableFiles {
     }
 
     /**
-     * As {@link #replace}, for a file that changes often. While it keeps its size and fits a sector, it is written in place, which costs
+     * As {@link #replace}, for a record of a fixed size that changes often. If it fits a sector it is written in place, which costs
      * one flush and needs no free space.
      */
     public static void overwrite(Path file, byte[] bytes) throws IOException {
-        if (bytes.length > SECTOR_BYTES || Files.notExists(file) || Files.size(file) != bytes.length) {
+        if (bytes.length > SECTOR_BYTES || Files.notExists(file) || Files.size(file) > bytes.length) {
             replace(file, bytes);
             return;
         }

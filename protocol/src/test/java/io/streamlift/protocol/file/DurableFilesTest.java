@@ -34,7 +34,7 @@ class DurableFilesTest {
     }
 
     @Test
-    void aFileIsOverwrittenInPlaceOnlyWhileItKeepsItsSize(@TempDir Path dir) throws IOException {
+    void aFileIsOverwrittenInPlaceUnlessItShrinks(@TempDir Path dir) throws IOException {
         Path file = dir.resolve("file");
         DurableFiles.overwrite(file, new byte[] {1, 2});
         Path link = Files.createLink(dir.resolve("link"), file);

@@ -46,7 +46,7 @@ final class VoteFile implements RaftStorageMetadataFile {
     /** Must come before Ratis starts. A member that has lost its vote is like one on an old copy, which its {@link VoteWatermark} covers. */
     static void repair(Path current) throws IOException {
         Path path = current.resolve(NAME);
-        if (Files.exists(path) && Files.size(path) == 0) {
+        if (!Files.notExists(path) && Files.size(path) == 0) {
             LOG.warn(
                     "{} was emptied by a full disk, so this member has lost its last vote. Its log is whole, and it votes again"
                             + " once it has heard from the other members. Until then do not vouch for it",
