@@ -133,13 +133,10 @@ public final class StreamliftClient implements AutoCloseable {
      * event is stored as an empty one, and the record of an erasure as an ordinary event.
      */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
-        if (events.hasMarks()) {
-            return append(
-                    stream,
-                    expected,
-                    EventBlock.of(
-                            events.toEvents(0).stream().map(StoredEvent::event).toList()));
-        }
+        return appendAsItIs(stream, expected, events.hasMarks() ? EventBlock.of(events.toEvents(0).stream().map(StoredEvent::event).toList()) : events);
+    }
+
+    CompletableFuture<AppendResult> appendAsItIs(StreamName stream, long expected, EventBlock events) {
         if (expected < ANY_POSITION) {
             return invalidAppend("an expected position cannot be " + expected, false);
         }

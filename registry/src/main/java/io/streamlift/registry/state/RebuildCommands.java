@@ -1,15 +1,14 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.VersionRange;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.Limits;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;

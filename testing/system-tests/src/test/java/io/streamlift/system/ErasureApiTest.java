@@ -1,5 +1,6 @@
 package io.streamlift.system;
 
+import io.streamlift.client.CraftedAppends;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -230,8 +231,7 @@ class ErasureApiTest {
     private static AppendResult appendWithFlags(StreamliftClient client, Event event, int flags) {
         byte[] bytes = EventBlock.of(List.of(event)).bytes();
         Bytes.putInt(bytes, 24, (Bytes.getInt(bytes, 24) & 0xff_ffff) | flags << 24);
-        return client.append(StreamName.of("forged/1"), StreamliftClient.ANY_POSITION, EventBlock.decode(bytes))
-                .join();
+        return CraftedAppends.send(client, "forged/1", EventBlock.decode(bytes));
     }
 
     private List<String> shown(String stream) {

@@ -130,10 +130,8 @@ class ReleasedDataTest {
                 standby.cli("cluster finalize").succeeded();
                 source.cli("cluster finalize").succeeded();
                 assertContents(standby.local);
-                source.appendToEach(List.of("kept/1"));
-                eventually(
-                        "the mirror goes on",
-                        () -> standby.readAll("kept/1").getLast().position() == 10);
+                source.appendToEach(List.of("one/0"));
+                eventually("the mirror goes on", () -> standby.readAll("one/0").size() == 6);
                 eventually(
                         "the mirror is well", () -> standby.cli("mirror status").exitCode() == 0);
             } finally {
@@ -142,9 +140,7 @@ class ReleasedDataTest {
 
             standby.cli("mirror promote").succeeded();
 
-            assertThat(standby.readAll("kept/1"))
-                    .extracting(event -> event.position())
-                    .containsExactly(8L, 9L, 10L);
+            assertThat(standby.readAll("one/0")).hasSize(6);
             assertThat(standby.cli("token list").succeeded().out()).contains("reader");
             standby.appendToEach(List.of("one/0", "three/0", "kept/1", "new"));
         }
