@@ -5,18 +5,22 @@ import io.streamlift.client.BlockingClient;
 import io.streamlift.node.recovery.LiveCopy;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.recovery.RecoveryPlan.Copy;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
+import io.streamlift.protocol.registry.LastExclusion;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.server.inspect.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -48,7 +52,7 @@ final class CopyFinder {
      * @param survivors the running nodes that hold a copy
      * @param restsOnUnfinished whether every copy is empty, or may not have caught up with a move
      * @param neverHadAnEvent whether the disks of all its members show that
-     * @param hasLatestCopy whether half of its members run or have disks here that are not known to be old
+     * @param hasLatestCopy whether enough of its members run or have disks here that are not known to be old
      * @param hasAllAcknowledged see {@link CopyFinder#hasAllAcknowledged}
      * @param oldHolders the directories and nodes whose copies the stream's members are known to have outlived
      */
@@ -66,6 +70,7 @@ final class CopyFinder {
     private final List<OldDirectory> directories;
     private final Consumer<String> warnings;
     private final LastDisks lastDisks;
+    private final int clusterVersion;
     private final Map<Integer, Long> witnessedPositions = new ConcurrentHashMap<>();
     private final Set<Integer> warnedOf = ConcurrentHashMap.newKeySet();
 
@@ -75,23 +80,31 @@ final class CopyFinder {
         this.directories = directories;
         this.warnings = warnings;
         lastDisks = new LastDisks(session, status, directories, warnings);
+        clusterVersion = session.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                .versions()
+                .cluster();
     }
 
-    /** Whether half of the quorum, and so one of any majority, runs or has a directory here that is shown to have forgotten nothing. */
-    boolean hasAllAcknowledged(NodeList quorum) {
-        return hasAllAcknowledged(quorum, id -> !mayHaveForgotten(id, quorum));
+    /** Whether a directory here is shown to have all that the node acknowledged alone. */
+    boolean hasAllOf(int node) {
+        return hasAllAcknowledged(NodeList.of(node), 0);
     }
 
-    /** The same, once the members that are not retired have compared their disks. */
+    /** Whether {@link Found#hasAllAcknowledged} may hold of the stream, once the members that are not retired have compared their disks. */
     boolean mayComeToHaveAll(NodeList quorum) {
-        return hasAllAcknowledged(quorum, _ -> true);
+        return LastExclusion.suffice(countWhole(quorum, _ -> true), quorum.size(), 0);
     }
 
-    private boolean hasAllAcknowledged(NodeList quorum, IntPredicate isProven) {
+    /** Whether one of any majority runs, or has a directory here, and is shown to have forgotten nothing. */
+    private boolean hasAllAcknowledged(NodeList quorum, int formerFactor) {
+        return LastExclusion.suffice(
+                countWhole(quorum, id -> !mayHaveForgotten(id, quorum)), quorum.size(), formerFactor);
+    }
+
+    private int countWhole(NodeList quorum, IntPredicate isProven) {
         NodeList retired = quorum.filter(id -> ReplicaReport.infoOf(status, id).state() == NodeInfo.State.RETIRED);
-        int whole = quorum.count(id -> !lastDisks.wasLeftUnproven(id, retired)
+        return quorum.count(id -> !lastDisks.wasLeftUnproven(id, retired)
                 && (retired.contains(id) ? lastDisks.hasAllOf(id, quorum) : isProven.test(id)));
-        return 2 * whole >= quorum.size();
     }
 
     Found find(StreamEntry stream) {
@@ -100,24 +113,37 @@ final class CopyFinder {
                 .filter(id -> ReplicaReport.infoOf(status, id).state() != NodeInfo.State.RETIRED)
                 .union(formerHolders(stream));
         List<Copy<Holder>> copies = read(stream, survivors);
-        RecoveryPlan<Holder> plan = plan(stream, copies);
+        Optional<LastExclusion> recorded = lastExclusionOf(stream);
+        RecoveryPlan<Holder> plan = plan(stream, recorded.orElse(LastExclusion.NONE), copies);
+        LastExclusion exclusion = recorded.orElseGet(() -> LastExclusion.assumed(stream.record(), Limits.MAX_FACTOR));
+        // No exclusion begins a stream's first epoch.
+        int formerFactor = exclusion.epoch() == 1 || plan.covers(exclusion) ? 0 : exclusion.formerFactor();
         List<Holder> holders = copies.stream().map(Copy::holder).distinct().toList();
         NodeList quorum = stream.record().quorum();
+        boolean hasAllAcknowledged = hasAllAcknowledged(quorum, formerFactor);
+        int latest = quorum.count(
+                id -> !mayHaveForgotten(id, quorum) && holders.stream().anyMatch(holder -> mayBeLatestOf(id, holder)));
         return new Found(
                 plan,
                 survivors,
                 plan.restsOnUnfinishedCopies(holder -> mayBeSyncNode(holder, stream)),
                 plan.showsNoEvent()
-                        && hasAllAcknowledged(quorum)
+                        && hasAllAcknowledged
                         && quorum.all(id -> survivors.contains(id) || hasLastDiskOf(id)),
-                2
-                                * quorum.count(id -> !mayHaveForgotten(id, quorum)
-                                        && holders.stream().anyMatch(holder -> mayBeLatestOf(id, holder)))
-                        >= quorum.size(),
-                hasAllAcknowledged(quorum),
+                LastExclusion.suffice(latest, quorum.size(), formerFactor),
+                hasAllAcknowledged,
                 holders.stream()
                         .filter(holder -> quorum.all(id -> !mayBeLatestOf(id, holder)))
                         .toList());
+    }
+
+    /** Empty before {@code cluster finalize}, when the registry does not keep it. */
+    private Optional<LastExclusion> lastExclusionOf(StreamEntry stream) {
+        return clusterVersion < ClusterVersion.FIFTH
+                ? Optional.empty()
+                : Optional.of(session.ask(
+                                new AdminRequest.GetLastExclusion(stream.stream()), RegistryReply.ExcludedLast.class)
+                        .exclusion());
     }
 
     /** Whether the member runs on a disk that nobody has shown to be its latest. */
@@ -193,8 +219,8 @@ final class CopyFinder {
         return copies;
     }
 
-    private RecoveryPlan<Holder> plan(StreamEntry stream, List<Copy<Holder>> copies) {
-        RecoveryPlan<Holder> plan = RecoveryPlan.of(stream.record(), copies);
+    private RecoveryPlan<Holder> plan(StreamEntry stream, LastExclusion exclusion, List<Copy<Holder>> copies) {
+        RecoveryPlan<Holder> plan = RecoveryPlan.of(stream.record(), exclusion, copies);
         for (Copy<Holder> copy : copies) {
             String about =
                     "The copy of " + stream.stream() + " " + copy.holder().where();

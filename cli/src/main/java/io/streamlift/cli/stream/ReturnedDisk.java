@@ -4,7 +4,6 @@ import io.streamlift.cli.session.Session;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The recovery that a node makes by itself when its volume is back. A start without the volume has retired the old id, so the node has
  * joined anew and set its files aside. Nothing is given up by recovering those of its streams at factor 1 or 2 of which a copy is
- * {@linkplain CopyFinder#hasAllAcknowledged shown to be whole}. Anything else is left to the operator.
+ * {@linkplain CopyFinder.Found#hasAllAcknowledged shown to be whole}. Anything else is left to the operator.
  */
 public final class ReturnedDisk {
     private static final Logger LOG = LoggerFactory.getLogger(ReturnedDisk.class);
@@ -90,8 +89,7 @@ public final class ReturnedDisk {
             requireWhole(identity, directory.journalEnd());
             var finder = new CopyFinder(session, status, List.of(directory), LOG::warn);
             // That fails only while a witness is out of reach.
-            return finder.hasAllAcknowledged(NodeList.of(identity.node()))
-                    && recoverAll(identity.node(), status, finder);
+            return finder.hasAllOf(identity.node()) && recoverAll(identity.node(), status, finder);
         }
     }
 

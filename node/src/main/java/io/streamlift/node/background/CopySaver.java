@@ -68,6 +68,10 @@ final class CopySaver {
         private final SavedCopies.Name name;
         private final Point adopted;
         private final long from;
+
+        /** Whether the stream has given up the log that it had kept at the exclusion, so that the vouch may well have been true. */
+        private final boolean hasLostAdopted;
+
         private long events;
 
         Saving(Replica replica, Exclusion exclusion, Consumer<Exclusion> saved) {
@@ -77,6 +81,8 @@ final class CopySaver {
             committed = replica.log().committed();
             name = new SavedCopies.Name(replica.stream(), exclusion.epoch());
             adopted = Point.ofRank(exclusion.last().bytes());
+            hasLostAdopted =
+                    adopted.equals(Point.START) || replica.record().recovery().epoch() > exclusion.epoch();
             // Under two ballots, the logs may differ wherever the adopted one was not known to be committed.
             Point shared = adopted.ballot().equals(last.ballot())
                     ? adopted
@@ -130,7 +136,14 @@ final class CopySaver {
             String file = shard.host.savedCopies().describe(name);
             long damaged = last.position() - from - events;
             String rest = damaged == 0 ? "" : ", but for " + damaged + " that are damaged";
-            if (committed.isAfter(adopted) && committed.position() > from) {
+            if (hasLostAdopted) {
+                LOG.warn(
+                        "Since it excluded this node, stream '{}' may have gone on without acknowledged events. This node's copy is saved from position {} on in {}{}",
+                        name.stream(),
+                        from,
+                        file,
+                        rest);
+            } else if (committed.isAfter(adopted) && committed.position() > from) {
                 LOG.warn(
                         "A vouch was false: stream '{}' has gone on without acknowledged events. This node's copy is saved from position {} on in {}{}",
                         name.stream(),

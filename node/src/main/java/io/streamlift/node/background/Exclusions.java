@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *   ask all who stay, which binds nobody -> a majority of the quorum is sound -> all promise the epoch's final ballot -> the registry excludes
+ *     -> all who stay elect a leader -> its mark is committed -> the registry is told
  * </pre>
  *
  * A member is sound if it needs no absent one, or has been vouched for. The registry keeps the rank of the best log that stays, by which
@@ -207,6 +208,22 @@ public final class Exclusions {
                 shard.replicas.learn(replica, record);
                 leaders.attend(replica, false);
             });
+        }
+    }
+
+    /**
+     * Tells the registry if the mark of the present epoch is committed, and otherwise has the stream led. The registry asks again until it
+     * has been told, since only then does it count on a majority of the members that stayed.
+     */
+    public void reportMark(Replica replica, Runnable done) {
+        int epoch = replica.record().epoch();
+        if (shard.membership.hasFifthVersion()
+                && replica.state().certainlyCommitted().ballot().epoch() == epoch) {
+            shard.registryClient.changeInBatch(
+                    new RecordChange.MarkCommitted(replica.stream(), epoch), _ -> done.run());
+        } else {
+            leaders.attend(replica, false);
+            done.run();
         }
     }
 

@@ -270,6 +270,11 @@ public final class MoveScheduler {
                 exclusions.begin(replica);
                 task.done().run();
             });
+        } else if (plans && task.urgent() && item.target().equals(item.record().quorum())) {
+            shard.cache.with(item.stream(), replica -> {
+                shard.replicas.learn(replica, item.record());
+                exclusions.reportMark(replica, task.done());
+            });
         } else if ((plans && !mayPlan(item)) || !open.open(task, route)) {
             task.done().run();
         } else if (item.target().isEmpty()) {

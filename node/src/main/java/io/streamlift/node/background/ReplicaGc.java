@@ -51,8 +51,8 @@ public final class ReplicaGc {
 
         boolean askingRegistry;
 
-        /** Whether the registry has said that the copy outranks no exclusion. */
-        boolean continued;
+        /** The view in which the registry was asked, if it has said that the copy outranks no exclusion. A retirement can change that. */
+        long continuedInView = -1;
 
         /** What the copy holds beyond this rank is in a file. */
         @Nullable
@@ -178,7 +178,10 @@ public final class ReplicaGc {
             @Override
             public void unmade(StreamRecord record) {
                 question.askingRegistry = false;
-                if (question.savedBeyond == null && shard.membership.hasFourthVersion()) {
+                if (question.savedBeyond != null) {
+                    // The stream may have given up more since, so the next order begins again.
+                    question.savedBeyond = null;
+                } else if (shard.membership.hasFourthVersion()) {
                     saver.save(stream, exclusion -> saved(stream, question, exclusion));
                 }
             }
@@ -206,7 +209,8 @@ public final class ReplicaGc {
     public void unlessForked(Replica replica, Consumer<Replica> task) {
         Question question =
                 replica.state().hasLeft() && shard.membership.hasFourthVersion() ? questionAbout(replica) : null;
-        if (question == null || question.continued) {
+        long view = shard.membership.view().version();
+        if (question == null || question.continuedInView == view) {
             task.accept(replica);
         } else if (!shard.registryClient.isOverloaded()) {
             StreamName stream = replica.stream();
@@ -214,7 +218,7 @@ public final class ReplicaGc {
                 @Override
                 public void accept(@Nullable StreamRecord record) {
                     if (record != null && questions.get(stream) == question) {
-                        question.continued = true;
+                        question.continuedInView = view;
                         shard.cache.with(stream, task);
                     }
                 }

@@ -4,7 +4,6 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Says how much of an old copy the stream still has, after the forced recoveries that have come since. */
 public final class Lineage {
@@ -94,11 +93,8 @@ public final class Lineage {
     }
 
     private static Point pointIn(Rank described, int index) {
-        byte[] ranks = described.bytes();
         try {
-            return ranks.length == 2 * RANK_BYTES
-                    ? Point.ofRank(Arrays.copyOfRange(ranks, index * RANK_BYTES, (index + 1) * RANK_BYTES))
-                    : Point.START;
+            return Point.ofRank(described.point(index).bytes());
         } catch (MalformedException e) {
             // The registry stores what an admin gave it.
             return Point.START;

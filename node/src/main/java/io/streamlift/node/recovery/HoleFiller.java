@@ -2,9 +2,12 @@ package io.streamlift.node.recovery;
 
 import io.streamlift.node.log.Lineage;
 import io.streamlift.node.log.Point;
+import io.streamlift.node.log.Run;
 import io.streamlift.node.recovery.RecoveryPlan.Copy;
 import io.streamlift.node.recovery.RecoveryPlan.Share;
 import io.streamlift.node.recovery.RecoveryPlan.Stretch;
+import io.streamlift.protocol.registry.LastExclusion;
+import io.streamlift.protocol.stream.EventBlock;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,10 +16,12 @@ final class HoleFiller {
     private HoleFiller() {}
 
     /** The gap-free runs, in rising order, that all copies together have of what is kept of one log. */
-    static <T> List<List<Share<T>>> runsAlong(Copy<T> log, List<Copy<T>> copies, long firstKept) {
+    static <T> List<List<Share<T>>> runsAlong(
+            Copy<T> log, List<Copy<T>> copies, long firstKept, LastExclusion exclusion) {
         List<Share<T>> offers = new ArrayList<>();
         for (Copy<T> copy : copies) {
-            copy.readableUpTo(agreement(copy, log)).forEach(stretch -> offers.add(new Share<>(copy, stretch)));
+            Point agreed = unlessForked(copy, log, agreement(copy, log), exclusion);
+            copy.readableUpTo(agreed).forEach(stretch -> offers.add(new Share<>(copy, stretch)));
         }
         List<List<Share<T>>> runs = new ArrayList<>();
         List<Share<T>> run = new ArrayList<>();
@@ -47,7 +52,58 @@ final class HoleFiller {
         return runs;
     }
 
-    /** How far two logs are known to have the same events. */
+    /**
+     * After an exclusion, a stream may commit other events at positions that an excluded copy has as committed. So across one, two logs agree
+     * only as far as they are seen to have the same event. That also goes for any two that are seen to differ, since a salvage knows of no
+     * exclusion. Holes end where stretches begin, so the first and last event of each stretch are enough to compare.
+     */
+    private static <T> Point unlessForked(Copy<T> copy, Copy<T> log, Point agreed, LastExclusion exclusion) {
+        if (epochOf(copy) == epochOf(log)) {
+            return agreed;
+        }
+        boolean mayDiffer = !exclusion.isCoveredBy(Math.min(epochOf(copy), epochOf(log)));
+        Point seen = Point.START;
+        for (Stretch shared : readableInBoth(copy, log, agreed)) {
+            Run first = copy.source().read(shared.from());
+            Run last = copy.source().read(shared.end().position() - 1);
+            if (differ(first, log)) {
+                return seen;
+            }
+            if (differ(last, log)) {
+                return new Point(first.ballot(), shared.from());
+            }
+            seen = shared.end();
+        }
+        return mayDiffer ? seen : agreed;
+    }
+
+    /** The part of a copy that a recovery has kept can end in a later ballot than the copy itself. */
+    private static int epochOf(Copy<?> copy) {
+        return Math.min(copy.epoch(), copy.last().ballot().epoch());
+    }
+
+    private static <T> List<Stretch> readableInBoth(Copy<T> copy, Copy<T> log, Point end) {
+        List<Stretch> shared = new ArrayList<>();
+        for (Stretch own : log.readableUpTo(end)) {
+            copy.readableUpTo(own.end()).stream()
+                    .filter(other -> other.end().position() > own.from())
+                    .forEach(other -> shared.add(new Stretch(Math.max(own.from(), other.from()), other.end())));
+        }
+        return shared;
+    }
+
+    /** Whether the log has another event where the run begins. A retry has the same id, but is given another time. */
+    private static boolean differ(Run run, Copy<?> log) {
+        EventBlock one = run.events();
+        EventBlock other = log.source().read(run.firstPosition()).events();
+        return one.count() == 0
+                || other.count() == 0
+                || one.idHigh(0) != other.idHigh(0)
+                || one.idLow(0) != other.idLow(0)
+                || one.timeMillis(0) != other.timeMillis(0);
+    }
+
+    /** How far two logs have the same events, if both are of one history. */
     private static <T> Point agreement(Copy<T> copy, Copy<T> log) {
         if (copy.last().ballot().equals(log.last().ballot())) {
             return copy.last().min(log.last());

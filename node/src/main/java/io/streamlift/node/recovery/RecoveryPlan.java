@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.LastExclusion;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Copies rank as in an election, by the ballot of the last entry and then by length. A longer log of a lower ballot
  * has only a deposed leader's tail to add, which was never acknowledged. A hole in one copy is filled from any other
- * that is known to have the same events there: one that ends in the same ballot, or has them as committed too.
+ * that is known to have the same events there: one that ends in the same ballot, or has them as committed too. Across an
+ * exclusion, it must also have the same event after the hole.
  *
  * @param <T> what holds a copy
  */
@@ -144,6 +146,7 @@ public final class RecoveryPlan<T> {
     }
 
     private final StreamRecord record;
+    private final LastExclusion exclusion;
     private final List<Copy<T>> copies;
     private final List<Copy<T>> abandoned;
     private final @Nullable Copy<T> top;
@@ -161,8 +164,9 @@ public final class RecoveryPlan<T> {
     /** Consecutive. The first may begin with events that are gone, for their ids, or have only such events. */
     private final List<Share<T>> shares;
 
-    private RecoveryPlan(StreamRecord record, List<Copy<T>> offered) {
+    private RecoveryPlan(StreamRecord record, LastExclusion exclusion, List<Copy<T>> offered) {
         this.record = record;
+        this.exclusion = exclusion;
         copies = new ArrayList<>();
         abandoned = new ArrayList<>();
         Copy<T> highest = null;
@@ -194,6 +198,7 @@ public final class RecoveryPlan<T> {
     private RecoveryPlan(RecoveryPlan<T> plan, List<Share<T>> shares, long firstPosition, boolean hidesAll) {
         this.hidesAll = hidesAll;
         record = plan.record;
+        exclusion = plan.exclusion;
         copies = plan.copies;
         abandoned = plan.abandoned;
         top = plan.top;
@@ -208,8 +213,18 @@ public final class RecoveryPlan<T> {
      * The plan that keeps the earliest events that can be read, up to the first hole after them that no copy fills. Of
      * copies that are as good, the first is chosen, so those of running nodes should come first.
      */
+    public static <T> RecoveryPlan<T> of(StreamRecord record, LastExclusion exclusion, List<Copy<T>> copies) {
+        return new RecoveryPlan<>(record, exclusion, copies);
+    }
+
+    /** The same, where no registry can say whether the stream has excluded members. */
     public static <T> RecoveryPlan<T> of(StreamRecord record, List<Copy<T>> copies) {
-        return new RecoveryPlan<>(record, copies);
+        return of(record, LastExclusion.NONE, copies);
+    }
+
+    /** Whether the best copy has all that was acknowledged before that exclusion, since it has a later mark. */
+    public boolean covers(LastExclusion last) {
+        return last.isCoveredBy(last().ballot().epoch());
     }
 
     /** The plan that uses no known position again. A stream has no gaps, so it keeps only what follows the last hole. */
@@ -217,7 +232,7 @@ public final class RecoveryPlan<T> {
         if (top == null || !reusesPositions()) {
             return this;
         }
-        List<List<Share<T>>> runs = HoleFiller.runsAlong(top, copies, firstKept);
+        List<List<Share<T>>> runs = HoleFiller.runsAlong(top, copies, firstKept, exclusion);
         return runs.isEmpty() || !endOf(runs.getLast()).equals(top.last)
                 ? new RecoveryPlan<>(this, List.of(), knownEnd())
                 : new RecoveryPlan<>(this, runs.getLast(), Math.max(firstKept, startOf(runs.getLast())));
@@ -509,8 +524,8 @@ public final class RecoveryPlan<T> {
     /** The best log if it has no hole. Otherwise a worse one may reach further before its first. */
     private List<Share<T>> earliestRun() {
         return copies.stream()
-                .flatMap(copy ->
-                        HoleFiller.runsAlong(copy, copies, firstKept).stream().limit(1))
+                .flatMap(copy -> HoleFiller.runsAlong(copy, copies, firstKept, exclusion).stream()
+                        .limit(1))
                 .min(Comparator.<List<Share<T>>>comparingLong(run -> Math.max(firstKept, startOf(run)))
                         .thenComparing(RecoveryPlan::endOf, Comparator.reverseOrder())
                         .thenComparingInt(List::size))

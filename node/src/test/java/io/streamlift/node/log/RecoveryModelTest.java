@@ -10,6 +10,8 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +66,12 @@ class RecoveryModelTest {
 
         List<Integer> events() {
             return eventEntries().stream().map(Entry::event).toList();
+        }
+
+        Run read(long position) {
+            Entry entry = eventEntries().get((int) position);
+            var event = new Event(new UUID(0, entry.event), "", new byte[0], new byte[0], false);
+            return new Run(entry.end.ballot(), position, EventBlock.of(List.of(event)));
         }
 
         Log plus(Ballot ballot, int event) {
@@ -186,9 +195,8 @@ class RecoveryModelTest {
             if (from < log.last().position()) {
                 readable.add(new Stretch(from, log.last()));
             }
-            return new Copy<>(log, log.epoch, 0, log.last(), committed, readable, RecoveryPlan.Hidden.NOTHING, _ -> {
-                throw new UnsupportedOperationException();
-            });
+            return new Copy<>(
+                    log, log.epoch, 0, log.last(), committed, readable, RecoveryPlan.Hidden.NOTHING, log::read);
         }
 
         List<Integer> check(RecoveryPlan<Log> plan) {

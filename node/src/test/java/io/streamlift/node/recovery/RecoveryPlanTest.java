@@ -13,14 +13,18 @@ import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.LastExclusion;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryPlanTest {
@@ -297,6 +301,32 @@ class RecoveryPlanTest {
                 .containsExactly(old);
     }
 
+    /** The stream has excluded the old copy in epoch 4, and its own has a hole from 20 to 30. */
+    @ParameterizedTest
+    @CsvSource({
+        "60, 10, true, damaged 0-20",
+        "60, 25, true, damaged 0-20",
+        "60, 25, false, damaged 0-20",
+        "30, 25, true, damaged 0-20",
+        "60, 40, true, excluded 0-30;damaged 30-100",
+        "60, 60, true, excluded 0-60;damaged 60-100",
+        "30, 30, false, excluded 0-30;damaged 30-100"
+    })
+    void anExcludedCopyFillsAHoleOnlyWithTheStreamsOwnEvents(long end, long fork, boolean isKnown, String expected) {
+        Ballot later = new Ballot(4, false, 1, 1, 2);
+        Point oldEnd = new Point(LATEST, end);
+        Point newEnd = new Point(later, 100);
+        Copy<String> excluded = forkedAt(fork, copy("excluded", 3, 0, oldEnd, oldEnd, stretch(0, LATEST, end)));
+        Copy<String> damaged = copy("damaged", 4, 0, newEnd, newEnd, stretch(0, later, 20), stretch(30, later, 100));
+
+        RecoveryPlan<String> plan = RecoveryPlan.of(
+                RECORD.movedTo(NodeList.of(1, 2), NodeList.EMPTY),
+                isKnown ? new LastExclusion(4, 0) : LastExclusion.NONE,
+                List.of(excluded, damaged));
+
+        assertThat(shares(plan)).containsExactly(expected.split(";"));
+    }
+
     private static StreamRecord recoveredFrom(Point end, Point committed) {
         ForcedRecovery recovery =
                 ForcedRecovery.NONE.then(4, ForcedRecovery.fingerprint(end.rank()), Lineage.describe(end, committed));
@@ -349,6 +379,24 @@ class RecoveryPlanTest {
                 committed,
                 List.of(readable),
                 RecoveryPlan.Hidden.NOTHING,
-                from -> Run.mark(Ballot.NONE, from));
+                from -> eventAt(from, last.ballot(), 0));
+    }
+
+    /** From that position on, the copy has the same events with other times, as retries would be. */
+    private static Copy<String> forkedAt(long position, Copy<String> copy) {
+        return new Copy<>(
+                copy.holder(),
+                copy.epoch(),
+                copy.floor(),
+                copy.last(),
+                copy.committed(),
+                copy.readable(),
+                copy.hidden(),
+                from -> eventAt(from, copy.last().ballot(), from < position ? 0 : 1));
+    }
+
+    private static Run eventAt(long position, Ballot ballot, long timeMillis) {
+        var event = new Event(new UUID(0, position), "", new byte[0], new byte[0], false);
+        return new Run(ballot, position, EventBlock.timed(event, timeMillis));
     }
 }

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public final class Rank {
     public static final Rank UNKNOWN = new Rank(new byte[0]);
 
+    private static final int POINT_BYTES = 25;
+
+    /** The rank of an empty log, which every other outranks. */
+    public static final Rank LOWEST = new Rank(new byte[POINT_BYTES]);
+
     private static final int MAX_BYTES = 64;
 
     private final byte[] bytes;
@@ -41,6 +46,13 @@ public final class Rank {
     /** For ranks of one point each, whose bytes sort as the points do. */
     public boolean isAbove(Rank other) {
         return Arrays.compareUnsigned(bytes, other.bytes) > 0;
+    }
+
+    /** Of a rank of two points, the first or the second alone. Any other rank gives the lowest. */
+    public Rank point(int index) {
+        return bytes.length == 2 * POINT_BYTES
+                ? new Rank(Arrays.copyOfRange(bytes, index * POINT_BYTES, (index + 1) * POINT_BYTES))
+                : LOWEST;
     }
 
     int sizeBytes() {

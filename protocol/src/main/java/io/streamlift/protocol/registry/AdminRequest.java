@@ -348,6 +348,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code RecoveryWait}. */
     record GetRecoveryWait(StreamName stream) implements AdminRequest {}
 
+    /** Answered {@code ExcludedLast}. Needs the fifth cluster version. */
+    record GetLastExclusion(StreamName stream) implements AdminRequest {}
+
     /** How far the journal of the node with this id is known to have come. Answered {@code WitnessedPosition}. */
     record GetWitnessedPosition(int node) implements AdminRequest {}
 

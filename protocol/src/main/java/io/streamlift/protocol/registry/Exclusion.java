@@ -18,6 +18,11 @@ public record Exclusion(int epoch, Rank last, Rank committed) {
         return copyEpoch < epoch && copyLast.isAbove(last);
     }
 
+    /** The same exclusion, once the stream has gone on with that worse log instead. */
+    public Exclusion loweredTo(Rank keptLast, Rank keptCommitted) {
+        return new Exclusion(epoch, keptLast, committed.isAbove(keptCommitted) ? keptCommitted : committed);
+    }
+
     public static Exclusion read(WireReader in) {
         return new Exclusion(in.varint(), Rank.read(in), Rank.read(in));
     }

@@ -91,6 +91,12 @@ public sealed interface RecordChange {
             implements RecordChange {}
 
     /**
+     * Says that a mark of this epoch is committed, for which the stream's {@link LastExclusion} may be waiting. Leaves the record as it is.
+     * Needs the fifth cluster version.
+     */
+    record MarkCommitted(StreamName stream, int epoch) implements RecordChange {}
+
+    /**
      * Asks whether the sender may free a copy that has left. Refused if the stream needs a recovery, or if the copy outranks an
      * {@link Exclusion}. Changes nothing.
      *

@@ -51,6 +51,11 @@ final class RecoveryCodec {
                 in -> new GetRecoveryWait(StreamName.read(in)),
                 (get, out) -> get.stream().write(out));
         codec.add(
+                10,
+                AdminRequest.GetLastExclusion.class,
+                in -> new AdminRequest.GetLastExclusion(StreamName.read(in)),
+                (get, out) -> get.stream().write(out));
+        codec.add(
                 162,
                 ListAwaitingReset.class,
                 in -> new ListAwaitingReset(Optionals.readName(in), in.fixed32()),

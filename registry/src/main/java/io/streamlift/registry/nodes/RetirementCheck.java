@@ -107,16 +107,27 @@ public final class RetirementCheck {
         nodes.edit(peer.id()).parting = NodeList.EMPTY;
     }
 
-    /** The operator's word for those peers' disks is as good as that of the retired nodes which they were waiting for. */
+    /**
+     * The operator's word for those peers' disks is as good as that of the retired nodes which they were waiting for. It says nothing of
+     * events that those peers never had.
+     */
     void vouchedFor(List<NodeEntry> peers) {
         for (NodeEntry retired : nodes.all()) {
             // A refused peer has a sound disk, but its streams may have gone on without what it holds.
-            NodeList left = retired.unvouched.filter(
-                    id -> !peers.contains(nodes.get(id)) || retired.disk.refusedPeers.contains(id));
+            NodeList left = retired.unvouched.filter(id -> !peers.contains(nodes.get(id))
+                    || retired.disk.refusedPeers.contains(id)
+                    || mayLagBehind(id, retired));
             if (retired.disk.vouchCanStandIn && left.size() < retired.unvouched.size()) {
                 nodes.setUnvouched(retired.id(), left);
             }
         }
+    }
+
+    private boolean mayLagBehind(int peer, NodeEntry retired) {
+        return nodes.hasFifthVersion()
+                && tables.census.any(shape -> shape.needsEveryMember()
+                        && shape.quorum().contains(peer)
+                        && shape.quorum().contains(retired.id()));
     }
 
     private List<Departure> pendingOf(NodeEntry node) {

@@ -36,6 +36,9 @@ public final class SoleCopies {
     /** Streams whose remaining majority includes a member that has crashed, and may have forgotten what this disk has. */
     public long unproven;
 
+    /** Those among the {@link #unproven} whose other members have yet to catch up after an exclusion. No vouch helps them. */
+    public long catchingUp;
+
     /** Streams that were being copied to it from a lone owner that has crashed, and may have forgotten what this disk has. */
     public long unasked;
 
@@ -138,8 +141,13 @@ public final class SoleCopies {
             counts.add(stranded + " streams cannot go on without `streamlift stream recover`, and " + name
                     + " may have their best copy");
         }
-        if (unproven > 0) {
-            counts.add(unproven + " streams may have events that are only on " + name + ", which has yet to vouch for "
+        if (catchingUp > 0) {
+            counts.add(catchingUp + " streams may have events that are only on " + name
+                    + ", since they have excluded members after a vouch and the others have yet to catch up");
+        }
+        if (unproven > catchingUp) {
+            counts.add((unproven - catchingUp) + " streams may have events that are only on " + name
+                    + ", which has yet to vouch for "
                     + unvouched.stream().map(id -> nodes.get(id).name()).collect(Collectors.joining(", "))
                     + " after a crash");
         }
@@ -187,6 +195,10 @@ public final class SoleCopies {
                             : 0;
         } else if (nodes.needsRecoveryWithout(quorum, node.id())) {
             stranded += streams;
+        } else if (quorum.contains(node.id()) && nodes.hasFifthVersion() && shape.needsEveryMember()) {
+            unproven += streams;
+            catchingUp += streams;
+            quorum.filter(id -> id != node.id()).stream().forEach(unvouched::add);
         } else if (quorum.contains(node.id())) {
             NodeList others =
                     quorum.filter(id -> id != node.id() && !nodes.get(id).isRetired());

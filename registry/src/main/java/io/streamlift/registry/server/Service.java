@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.Actor;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
@@ -153,13 +154,30 @@ final class Service {
         };
     }
 
+    /** Not null for a command that a member of the fourth release could not read in the log. */
+    private static @Nullable String whatNeedsFifthVersion(RegistryRequest request) {
+        return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
+            case NodeRequest.Change change
+            when change.changes().stream().anyMatch(RecordChange.MarkCommitted.class::isInstance) ->
+                "the end of an exclusion is recorded";
+            default -> null;
+        };
+    }
+
+    private static @Nullable String whatNeedsLaterVersion(RegistryRequest request, int clusterVersion) {
+        String needsFourth = clusterVersion < ClusterVersion.FOURTH ? whatNeedsFourthVersion(request) : null;
+        return needsFourth != null || clusterVersion >= ClusterVersion.FIFTH
+                ? needsFourth
+                : whatNeedsFifthVersion(request);
+    }
+
     private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryMark seen, RegistryRequest request) {
         String problem = RequestLimits.problemWith(request);
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
         }
-        String later = whatNeedsFourthVersion(request);
-        if (later != null && run.registry().clusterVersion() < ClusterVersion.FOURTH) {
+        String later = whatNeedsLaterVersion(request, run.registry().clusterVersion());
+        if (later != null) {
             return CompletableFuture.completedFuture(
                     new RegistryReply.Rejected(later + " only after 'cluster finalize'"));
         }

@@ -191,7 +191,7 @@ final class ClusterCommands {
                                         + " then wait until they are recovered. If its disk is gone,"
                                         + " --force --accept-data-loss lets the " + dependents.unproven
                                         + " go on with what their other nodes hold")
-                        + (dependents.witnessed + dependents.unasked + dependents.unproven == 0
+                        + (dependents.witnessed + dependents.unasked + dependents.unproven == dependents.catchingUp
                                 ? ""
                                 : ". If no disk has been restored from a copy, first run `streamlift cluster vouch`: no running node then needs its word")
                         + (dependents.unasked == 0

@@ -41,9 +41,6 @@ import java.util.stream.IntStream;
 final class RebuildCommands {
     private static final Done DONE = new Done("");
 
-    /** The rank of an empty log, which every copy with an event outranks. */
-    private static final Rank NOTHING = Rank.of(new byte[25]);
-
     private final Tables tables;
     private final NodeTable nodes;
     private final NodeLifecycle lifecycle;
@@ -158,14 +155,15 @@ final class RebuildCommands {
                                         && !record.quorum().contains(id))
                         && isDistinct(saved.leftOn()),
                 "no registry would have that record of stream '" + stream + "'");
-        Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0).withOwedFactor(saved.owedFactor());
+        Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0, null)
+                .withOwedFactor(saved.owedFactor());
         tables.records.replace(stream, Row.NONE, row);
         tables.census.add(Shape.of(row), 1);
         for (int i = 0; i < saved.leftOn().size(); i++) {
             int node = saved.leftOn().get(i);
             // Where the stream went on is not known any more, so all of such a copy is saved.
             Exclusion exclusion =
-                    saved.excluded().contains(node) ? new Exclusion(record.epoch(), NOTHING, NOTHING) : null;
+                    saved.excluded().contains(node) ? new Exclusion(record.epoch(), Rank.LOWEST, Rank.LOWEST) : null;
             tables.drops.add(
                     node,
                     stream,

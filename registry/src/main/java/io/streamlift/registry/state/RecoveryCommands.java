@@ -105,7 +105,7 @@ final class RecoveryCommands {
             // From now on that wait is all that keeps the old members from forking the stream.
             quorum.stream().forEach(id -> nodes.edit(id).disk.vouchCanStandIn = false);
         }
-        changes.install(stream, row, recovered, 0, owedFactor);
+        changes.installRecovered(stream, row, recovered, owedFactor, request.end());
         return new Records(List.of(recovered));
     }
 

@@ -1,6 +1,7 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Exclusion;
 import io.streamlift.protocol.stream.StreamName;
@@ -148,6 +149,20 @@ public final class DropTable {
         });
     }
 
+    /** Notes that the stream goes on with that log, for those of the nodes whose notes have an exclusion with a better one. */
+    public void lowerExclusions(NodeList leftOn, StreamName stream, Rank last, Rank committed) {
+        leftOn.stream().mapToObj(node -> new Copy(node, stream)).forEach(copy -> {
+            Note note = noteOf(copy, Integer.MAX_VALUE);
+            Exclusion exclusion = note.exclusion();
+            if (exclusion != null && exclusion.last().isAbove(last)) {
+                put(
+                        copy,
+                        new Note(
+                                note.epoch(), note.sinceMillis(), note.learnt(), exclusion.loweredTo(last, committed)));
+            }
+        });
+    }
+
     public @Nullable Exclusion exclusionOf(int node, StreamName stream) {
         return noteOf(new Copy(node, stream), Integer.MAX_VALUE).exclusion();
     }
@@ -214,7 +229,7 @@ public final class DropTable {
     private void tally(int node, StreamRecord record, boolean excluded, int delta) {
         NodeList next = record.lists(node) ? record.next() : NodeList.EMPTY;
         tallies.computeIfAbsent(node, this::load)
-                .add(new Shape(record.quorum(), next, excluded ? EXCLUDED : 0, 0, 0), delta);
+                .add(new Shape(record.quorum(), next, excluded ? EXCLUDED : 0, 0, 0, 0), delta);
     }
 
     private RecordCounts load(int node) {

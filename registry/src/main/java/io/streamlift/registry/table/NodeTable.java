@@ -119,6 +119,10 @@ public final class NodeTable {
         return globals.replays(rule);
     }
 
+    public boolean hasFifthVersion() {
+        return globals.hasFifthVersion();
+    }
+
     public boolean hasFourthVersion() {
         return globals.hasFourthVersion();
     }

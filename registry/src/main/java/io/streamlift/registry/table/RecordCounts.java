@@ -4,6 +4,8 @@ import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.LastExclusion;
+import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,14 +34,7 @@ public final class RecordCounts {
             Count count = new Count();
             count.value = value.varlong();
             total += count.value;
-            counts.put(
-                    new Shape(
-                            NodeList.read(key),
-                            NodeList.read(key),
-                            key.varlong(),
-                            key.varlong(),
-                            key.hasMore() ? key.u8() : 0),
-                    count);
+            counts.put(shapeIn(key), count);
         });
     }
 
@@ -123,9 +118,25 @@ public final class RecordCounts {
         shape.next().write(key);
         key.varint(shape.chosen());
         key.varint(shape.mover());
-        if (shape.owedFactor() != 0) {
+        // Earlier versions stored no former factor, so the one that is assumed of their rows is left out.
+        boolean isAssumed = shape.formerFactor()
+                == LastExclusion.assumedFormerFactor(shape.quorum().size(), shape.owedFactor());
+        if (shape.owedFactor() != 0 || !isAssumed) {
             key.u8(shape.owedFactor());
         }
+        if (!isAssumed) {
+            key.u8(shape.formerFactor());
+        }
         return key.toByteArray();
+    }
+
+    private static Shape shapeIn(WireReader key) {
+        NodeList quorum = NodeList.read(key);
+        NodeList next = NodeList.read(key);
+        long chosen = key.varlong();
+        long mover = key.varlong();
+        int owedFactor = key.hasMore() ? key.u8() : 0;
+        int formerFactor = key.hasMore() ? key.u8() : LastExclusion.assumedFormerFactor(quorum.size(), owedFactor);
+        return new Shape(quorum, next, chosen, mover, owedFactor, formerFactor);
     }
 }

@@ -2,9 +2,11 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.LastExclusion;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream's record as stored, with what decides which of several waves it obeys.
@@ -18,6 +20,7 @@ import java.util.List;
  * @param leftOn the nodes that the record has left out, and that had not dropped their copies when it last changed
  * @param owedFactor the factor that a recovery or an exclusion took from the stream, and that repair has yet to give back; or 0
  * @param rollout the rollout of a default for retention during which its limits were last set, and which leaves it alone from then on; or 0
+ * @param recordedExclusion see {@link #lastExclusion}. It is null until the fifth cluster version has had a reason to record one
  */
 public record Row(
         StreamRecord record,
@@ -29,12 +32,16 @@ public record Row(
         long mover,
         NodeList leftOn,
         int owedFactor,
-        long rollout) {
+        long rollout,
+        @Nullable LastExclusion recordedExclusion) {
     /** Stands where the epoch would, which is never 0 in a stored row, if {@link #owedFactor} follows. */
     private static final int HAS_OWED_FACTOR = 0;
 
     /** Shares a byte with {@link #owedFactor}, if {@link #rollout} follows. */
     private static final int HAS_ROLLOUT = 0x80;
+
+    /** The same, if {@link #recordedExclusion} follows. */
+    private static final int HAS_EXCLUSION = 0x40;
 
     /**
      * As {@link #rollout}: a rollout has changed the limits, and perhaps only the proposer knows. They are owed again, since a leader
@@ -45,15 +52,17 @@ public record Row(
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     public Row(StreamRecord record, long born, long wave) {
-        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY, 0, 0);
+        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY, 0, 0, null);
     }
 
     public Row withChosen(long number) {
-        return new Row(record, born, changed, wave, overruled, number, mover, leftOn, owedFactor, rollout);
+        return new Row(
+                record, born, changed, wave, overruled, number, mover, leftOn, owedFactor, rollout, recordedExclusion);
     }
 
     public Row withRollout(long number) {
-        return new Row(record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, number);
+        return new Row(
+                record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, number, recordedExclusion);
     }
 
     public Row withOwedFactor(int factor) {
@@ -67,7 +76,29 @@ public record Row(
                 mover,
                 leftOn,
                 factor > record.factor() ? factor : 0,
-                rollout);
+                rollout,
+                recordedExclusion);
+    }
+
+    public LastExclusion lastExclusion() {
+        return recordedExclusion != null ? recordedExclusion : LastExclusion.assumed(record, owedFactor);
+    }
+
+    /** Needs the fifth cluster version. */
+    public Row withLastExclusion(LastExclusion exclusion) {
+        boolean isImplied = owedFactor == 0 && exclusion.equals(LastExclusion.NONE);
+        return new Row(
+                record,
+                born,
+                changed,
+                wave,
+                overruled,
+                chosen,
+                mover,
+                leftOn,
+                owedFactor,
+                rollout,
+                isImplied ? null : exclusion);
     }
 
     static Row decode(byte[] bytes) {
@@ -78,10 +109,12 @@ public record Row(
         int epoch = in.varint();
         int owedFactor = 0;
         long rollout = 0;
+        LastExclusion exclusion = null;
         if (epoch == HAS_OWED_FACTOR) {
             int head = in.u8();
-            owedFactor = head & ~HAS_ROLLOUT;
+            owedFactor = head & ~(HAS_ROLLOUT | HAS_EXCLUSION);
             rollout = (head & HAS_ROLLOUT) == 0 ? 0 : in.varlong();
+            exclusion = (head & HAS_EXCLUSION) == 0 ? null : LastExclusion.read(in);
             epoch = in.varint();
         }
         return new Row(
@@ -94,7 +127,8 @@ public record Row(
                 in.varlong(),
                 NodeList.read(in),
                 owedFactor,
-                rollout);
+                rollout,
+                exclusion);
     }
 
     byte[] encode() {
@@ -104,13 +138,16 @@ public record Row(
     }
 
     void write(WireWriter out) {
+        int head = owedFactor | (rollout == 0 ? 0 : HAS_ROLLOUT) | (recordedExclusion == null ? 0 : HAS_EXCLUSION);
+        if (head != 0) {
+            out.varint(HAS_OWED_FACTOR);
+            out.u8(head);
+        }
         if (rollout != 0) {
-            out.varint(HAS_OWED_FACTOR);
-            out.u8(owedFactor | HAS_ROLLOUT);
             out.varint(rollout);
-        } else if (owedFactor != 0) {
-            out.varint(HAS_OWED_FACTOR);
-            out.u8(owedFactor);
+        }
+        if (recordedExclusion != null) {
+            recordedExclusion.write(out);
         }
         record.write(out);
         out.varint(born);

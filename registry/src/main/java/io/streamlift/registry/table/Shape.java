@@ -1,12 +1,23 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.LastExclusion;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Row} without what differs from stream to stream. Placement keeps shapes few, so counts by shape answer most questions with no scan. */
-public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int owedFactor) {
+/**
+ * A {@link Row} without what differs from stream to stream. Placement keeps shapes few, so counts by shape answer most questions with no scan.
+ *
+ * @param formerFactor that of the stream's {@link LastExclusion}
+ */
+public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int owedFactor, int formerFactor) {
     public static Shape of(Row row) {
-        return new Shape(row.record().quorum(), row.record().next(), row.chosen(), row.mover(), row.owedFactor());
+        return new Shape(
+                row.record().quorum(),
+                row.record().next(),
+                row.chosen(),
+                row.mover(),
+                row.owedFactor(),
+                row.lastExclusion().formerFactor());
     }
 
     /** Quorums are runs of neighbouring ids, which the usual multiplier of 31 maps onto each other. */
@@ -22,7 +33,8 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int
                 && next.equals(shape.next)
                 && chosen == shape.chosen
                 && mover == shape.mover
-                && owedFactor == shape.owedFactor;
+                && owedFactor == shape.owedFactor
+                && formerFactor == shape.formerFactor;
     }
 
     private static int mix(int seed, NodeList nodes) {
@@ -40,6 +52,11 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int
     /** Whether the stream was meant to survive a lost disk, and has given up a member in an exclusion or a recovery. */
     public boolean isOwedAThirdMember() {
         return quorum.size() == 2 && owedFactor >= 3;
+    }
+
+    /** Whether an exclusion may have left one of the quorum with the only copy of an event, although the others are a majority. */
+    public boolean needsEveryMember() {
+        return !LastExclusion.suffice(quorum.size() / 2 + 1, quorum.size(), formerFactor);
     }
 
     public boolean lists(int node) {

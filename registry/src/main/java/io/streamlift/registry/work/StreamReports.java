@@ -104,7 +104,10 @@ public final class StreamReports {
         if (!cutOff.isEmpty()) {
             reasons.add("these are cut off from its other nodes: " + names(cutOff));
         }
-        if (targets.needsRepair(shape)) {
+        if (targets.awaitsMark(shape)) {
+            reasons.add(
+                    "it has excluded members after a vouch, and needs " + names(quorum) + " until they have caught up");
+        } else if (targets.needsRepair(shape)) {
             reasons.add(prospect("repair", quorum, targets.forRepair(stream, shape)));
         } else if (!down(quorum).isEmpty()) {
             String wait = down(quorum).all(id -> nodes.get(id).isInMaintenance()) ? "maintenance" : "grace period";

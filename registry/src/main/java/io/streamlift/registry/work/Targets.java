@@ -69,13 +69,14 @@ final class Targets {
 
     boolean needsRepair(Shape shape) {
         return shape.owedFactor() != 0
+                || awaitsMark(shape)
                 || hasOverdue(shape.quorum())
                 || needsExclusion(shape.quorum())
                 || zones.canSpread(shape, anywhere);
     }
 
     boolean canRepair(Shape shape) {
-        if (needsExclusion(shape.quorum()) || (shape.owedFactor() != 0 && canRegrow(shape))) {
+        if (needsExclusion(shape.quorum()) || awaitsMark(shape) || (shape.owedFactor() != 0 && canRegrow(shape))) {
             return true;
         }
         return hasOverdue(shape.quorum())
@@ -87,6 +88,9 @@ final class Targets {
     NodeList forRepair(StreamName stream, Shape shape) {
         if (needsExclusion(shape.quorum())) {
             return shape.quorum().filter(nodes::isUp);
+        }
+        if (awaitsMark(shape)) {
+            return shape.quorum();
         }
         if (shape.owedFactor() != 0 && canRegrow(shape)) {
             return regrow(stream, shape);
@@ -117,6 +121,11 @@ final class Targets {
                                         && nodes.get(id).health.uncompared().contains(peer))
                                 > 0)
                 > 0;
+    }
+
+    /** No move could end before the mark of an exclusion's epoch is committed, and until the registry knows of that, it counts on no majority. */
+    boolean awaitsMark(Shape shape) {
+        return nodes.hasFifthVersion() && shape.formerFactor() != 0;
     }
 
     private boolean hasOverdue(NodeList quorum) {
