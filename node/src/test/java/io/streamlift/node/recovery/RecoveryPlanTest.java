@@ -304,15 +304,15 @@ class RecoveryPlanTest {
     /** The stream has excluded the old copy in epoch 4, and its own has a hole from 20 to 30. */
     @ParameterizedTest
     @CsvSource({
-        "60, 10, true, damaged 0-20",
-        "60, 25, true, damaged 0-20",
-        "60, 25, false, damaged 0-20",
-        "30, 25, true, damaged 0-20",
-        "60, 40, true, excluded 0-30;damaged 30-100",
-        "60, 60, true, excluded 0-60;damaged 60-100",
-        "30, 30, false, excluded 0-30;damaged 30-100"
+        "60, 10, true, 20",
+        "60, 25, true, 20",
+        "60, 25, false, 20",
+        "30, 25, true, 20",
+        "60, 40, true, 100",
+        "60, 60, true, 100",
+        "30, 30, false, 100"
     })
-    void anExcludedCopyFillsAHoleOnlyWithTheStreamsOwnEvents(long end, long fork, boolean isKnown, String expected) {
+    void anExcludedCopyFillsAHoleOnlyWithTheStreamsOwnEvents(long end, long fork, boolean isKnown, long keptEnd) {
         Ballot later = new Ballot(4, false, 1, 1, 2);
         Point oldEnd = new Point(LATEST, end);
         Point newEnd = new Point(later, 100);
@@ -324,7 +324,9 @@ class RecoveryPlanTest {
                 isKnown ? new LastExclusion(4, 0) : LastExclusion.NONE,
                 List.of(excluded, damaged));
 
-        assertThat(shares(plan)).containsExactly(expected.split(";"));
+        assertThat(plan.end()).isEqualTo(keptEnd);
+        plan.read((part, _) -> assertThat(part.events().toEvents(part.firstPosition()))
+                .allMatch(event -> event.timeMillis() == 0));
     }
 
     private static StreamRecord recoveredFrom(Point end, Point committed) {

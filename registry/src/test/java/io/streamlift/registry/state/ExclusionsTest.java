@@ -1,5 +1,8 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.LastExclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
@@ -81,6 +84,63 @@ class ExclusionsTest {
     }
 
     @Test
+    void thatHoldsOnceTheExcludedAreRetiredAndForThoseThatWereRetiredBefore() {
+        scene.retire(5);
+        exclude(oldEpoch, 1, 2, 3);
+        scene.retire(4);
+
+        assertThat(exclude(oldEpoch, 1, 2).factor()).isEqualTo(3);
+    }
+
+    @Test
+    void repairAsksForTheMarkBeforeItGivesTheFactorBack() {
+        int epoch = exclude(oldEpoch, 1, 2, 3).epoch();
+        scene.change(1, new RecordChange.MarkCommitted(STREAM, oldEpoch));
+        scene.registry = new Registry(scene.store);
+        assertThat(lastExclusion()).isEqualTo(new LastExclusion(epoch, 5));
+        assertThat(repairTarget()).isEqualTo(NodeList.of(1, 2, 3));
+
+        scene.change(1, new RecordChange.MarkCommitted(STREAM, epoch));
+        scene.registry = new Registry(scene.store);
+
+        assertThat(lastExclusion()).isEqualTo(new LastExclusion(epoch, 0));
+        assertThat(repairTarget().size()).isEqualTo(5);
+    }
+
+    @Test
+    void aPromotionShowsThatTheMarkIsCommittedAndTheEpochIsRemembered() {
+        int epoch = exclude(oldEpoch, 1, 2, 3).epoch();
+
+        scene.move(STREAM, 1, 2, 3, 4, 5);
+
+        assertThat(lastExclusion()).isEqualTo(new LastExclusion(epoch, 0));
+    }
+
+    /** No heartbeat has said yet that the others wait for it. */
+    @Test
+    void untilThenTheStreamWaitsForARetiredMemberWhateverIsVouchedFor() {
+        exclude(oldEpoch, 1, 2, 3);
+        scene.kill(3);
+
+        assertThat(scene.askUntilAnswered(new AdminRequest.Retire("n3", true))).isInstanceOf(Done.class);
+        scene.vouch();
+
+        assertThat(scene.view().needsRecovery(scene.record(STREAM))).isTrue();
+    }
+
+    @Test
+    void ifThatLossIsAcceptedEveryExcludedCopyMustBeSaved() {
+        int epoch = exclude(oldEpoch, 1, 2, 3).epoch();
+
+        scene.retire(3);
+
+        assertThat(mayFree(oldEpoch, rank(5))).isFalse();
+        scene.change(1, new RecordChange.MarkCommitted(STREAM, epoch));
+        assertThat(mayFree(oldEpoch, rank(5))).isFalse();
+        assertThat(mayFree(oldEpoch, Rank.LOWEST)).isTrue();
+    }
+
+    @Test
     void onlyACopyFromBeforeItThatOutranksTheLogMustBeSaved() {
         int epoch = exclude(oldEpoch, 1, 2, 3).epoch();
 
@@ -136,6 +196,16 @@ class ExclusionsTest {
         replacement.replacesLostDisk = true;
 
         assertThat(scene.rejection(scene.bootOf(replacement))).contains("1 streams have no majority", "--force");
+    }
+
+    private LastExclusion lastExclusion() {
+        return ((RegistryReply.ExcludedLast) scene.ask(new AdminRequest.GetLastExclusion(STREAM))).exclusion();
+    }
+
+    private NodeList repairTarget() {
+        scene.tick();
+        Job repair = scene.beat(scene.node(1)).jobs().getFirst();
+        return scene.work(scene.node(1), repair).getFirst().target();
     }
 
     private String retire(String node) {

@@ -122,6 +122,11 @@ final class Convergence {
             if (isOwed(stream) && (record.isMoving() || !record.quorum().all(id -> !view.isRetired(id)))) {
                 return Optional.of(stream + ": still at " + Narrator.describe(record));
             }
+            if (isOwed(stream)
+                    && cluster.registry().hasFifthVersion()
+                    && cluster.registry().lastExclusionOf(stream).awaitsMark()) {
+                return Optional.of(stream + ": the registry has not heard of a mark since the exclusion");
+            }
         }
         for (ClusterStatus.NodeStatus node : cluster.registry().status().nodes()) {
             if (!node.isHealthy() || (node.info().state() != NodeInfo.State.RETIRED && hasMoreToDrop(node))) {

@@ -151,10 +151,15 @@ final class Durability {
         }
     }
 
-    /** After an exclusion, every member that stayed is needed until a majority has a mark of that epoch, so one holder is enough. */
+    /**
+     * After an exclusion, every member that stayed is needed until a majority has a mark of that epoch, so one holder is enough. The registry
+     * must know of that.
+     */
     private boolean awaitsFirstMark(SimStream stream, Map<Integer, Autopsy> autopsies) {
         int epoch = cluster.exclusions().lastEpochOf(stream);
+        SimRegistry registry = cluster.registry();
         return epoch > 0
+                && (!registry.hasFifthVersion() || registry.lastExclusionOf(stream).awaitsMark())
                 && !stream.record()
                         .quorum()
                         .majority(node -> autopsy(node, autopsies)

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.registry.LastExclusion;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.recovery.RecoveryCheck;
@@ -344,8 +345,25 @@ public final class SimRegistry {
         apply(List.of());
     }
 
+    /** Gives a cluster that was founded at the version before the present one a leader of this build, and runs {@code cluster finalize}. */
+    public void finalizeVersion() {
+        leaderVersions = ClusterVersion.SERVED;
+        RegistryReply reply = administer(new AdminRequest.FinalizeVersion(ClusterVersion.CURRENT));
+        if (!(reply instanceof RegistryReply.Done)) {
+            throw new Violation("progress", "the cluster cannot be finalized: " + reply);
+        }
+    }
+
     public ClusterStatus status() {
         return ((RegistryReply.Cluster) ask(new AdminRequest.Status())).status();
+    }
+
+    public LastExclusion lastExclusionOf(SimStream stream) {
+        return ((RegistryReply.ExcludedLast) state.query(new AdminRequest.GetLastExclusion(stream.name()))).exclusion();
+    }
+
+    boolean hasFifthVersion() {
+        return state.clusterVersion() >= ClusterVersion.FIFTH;
     }
 
     /** What {@code /readyz} waits for. */
@@ -585,6 +603,10 @@ public final class SimRegistry {
                     cluster.exclusions().made(stream, stream.record(), records.get(i));
                 }
                 observe(stream, records.get(i));
+                if (change.changes().get(i) instanceof RecordChange.MarkCommitted) {
+                    cluster.count("marks_reported");
+                    cluster.durability().promoted(stream);
+                }
             }
         } else if (reply instanceof RegistryReply.Records(var records, var _, var _, var _)) {
             if (request instanceof NodeRequest.CheckedRecovery checked) {

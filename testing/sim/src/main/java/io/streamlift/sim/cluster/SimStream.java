@@ -171,7 +171,7 @@ public final class SimStream {
                 .mapToLong(copy -> copy.last().position())
                 .max()
                 .orElse(0);
-        return RecoveryPlan.of(record, copies);
+        return RecoveryPlan.of(record, cluster.registry().lastExclusionOf(this), copies);
     }
 
     /** The operator's {@code stream recover --accept-data-loss --from-dir}, with that machine as the heir if one is needed. Nodes that the stream has left are passed over, as if they were down. */

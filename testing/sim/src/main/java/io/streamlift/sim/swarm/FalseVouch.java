@@ -1,8 +1,5 @@
 package io.streamlift.sim.swarm;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.Selection;
-import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
@@ -29,7 +26,7 @@ final class FalseVouch {
     }
 
     void play() {
-        List<SimStream> streams = replicateAll();
+        List<SimStream> streams = Vouches.replicateAll(cluster, dice.between(3, mix.maxFactor()), dice);
         if (streams.isEmpty()) {
             return;
         }
@@ -72,17 +69,6 @@ final class FalseVouch {
         }
         load.endStorm();
         cluster.healAndVerify();
-    }
-
-    /** A vouch at factor 1 has other rules, and at factor 2 no stream can do without a member. */
-    private List<SimStream> replicateAll() {
-        WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, dice.between(3, mix.maxFactor()))
-                .withExistingOnly(true);
-        cluster.registry().administer(new AdminRequest.StartWave(dice.uuid(), spec));
-        cluster.healAndVerify();
-        return cluster.streams().stream()
-                .filter(stream -> stream.record().factor() >= 3 && !stream.needsRecovery() && !stream.isDeleted())
-                .toList();
     }
 
     private void takeAway(SimNode node) {

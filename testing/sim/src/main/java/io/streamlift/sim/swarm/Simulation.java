@@ -161,6 +161,7 @@ public final class Simulation {
         if (dice.chance(SHARE_WITH_SLOW_FLUSHES) && !hardships.rot() && canReplicateLargeAppends(cluster, mix)) {
             SlowFlushes.play(cluster, dice);
         }
+        vouches.breakOffACatchUpSometimes(operator);
     }
 
     private static boolean canReplicateLargeAppends(SimulatedCluster cluster, Mix mix) {

@@ -1,5 +1,7 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Selection;
@@ -89,5 +91,25 @@ final class Vouches {
         if (dice.chance(SHARE_WITH_A_FALSE_VOUCH) && mix.maxFactor() >= 3 && !cluster.hasLatentDamage()) {
             new FalseVouch(cluster, mix, load, dice).play();
         }
+    }
+
+    /** It may retire several nodes, so nothing follows it. Only at factor 5 can a majority of those that stay lack an event. */
+    void breakOffACatchUpSometimes(Operator operator) {
+        if (dice.chance(mix.maxFactor() == Limits.MAX_FACTOR ? 0.6 : 0.1) && mix.maxFactor() >= 3 && !cluster.hasLatentDamage()) {
+            new BrokenCatchUp(cluster, load, dice).play(dice.chance(0.7) ? mix.maxFactor() : dice.between(3, mix.maxFactor()));
+            if (operator.recoverSome()) {
+                cluster.healAndVerify();
+            }
+        }
+    }
+
+    /** Returns the streams that can then exclude a member. A vouch at factor 1 has other rules, and at factor 2 no stream can do without one. */
+    static List<SimStream> replicateAll(SimulatedCluster cluster, int factor, Dice dice) {
+        WaveSpec spec = WaveSpec.of(Selection.EVERYTHING, factor).withExistingOnly(true);
+        cluster.registry().administer(new AdminRequest.StartWave(dice.uuid(), spec));
+        cluster.healAndVerify();
+        return cluster.streams().stream()
+                .filter(stream -> stream.record().factor() >= 3 && !stream.needsRecovery() && !stream.isDeleted())
+                .toList();
     }
 }

@@ -1,0 +1,149 @@
+package io.streamlift.sim.scenario;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.sim.cluster.Hardware;
+import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
+import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The last event is on c, d and e when the power fails. A true vouch excludes d and e, and c crashes before a and b have caught up with it.
+ * At factor 3 the stream is on a, c and d.
+ */
+class CatchUpAfterExclusionTest {
+    private static final String LAST = "on a bare majority";
+
+    private final SimulatedCluster cluster = SimulatedCluster.of(1);
+    private final SimNode a = addNode("a");
+    private final SimNode b = addNode("b");
+    private final SimNode c = addNode("c");
+    private final SimNode d = addNode("d");
+    private final SimNode e = addNode("e");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theStreamWaitsForItsOnlyWholeMemberOnceTheExcludedAreRetired(boolean beforeFinalize) {
+        SimStream stream = breakOffTheCatchUp(beforeFinalize, "a", "b", "c", "d", "e");
+
+        d.retire();
+        e.retire();
+        vouch();
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("first", LAST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noVouchStandsInForThatMemberAndARecoveryFindsTheExcludedCopies(boolean beforeFinalize) {
+        SimStream stream = breakOffTheCatchUp(beforeFinalize, "a", "b", "c", "d", "e");
+        assertThat(c.askToRetire(false))
+                .isInstanceOfSatisfying(RegistryReply.Rejected.class, refusal -> assertThat(refusal.reason())
+                        .contains("have yet to catch up")
+                        .doesNotContain("cluster vouch"));
+
+        c.retireKeepingDisk();
+        vouch();
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        assertThat(stream.needsRecovery()).isTrue();
+        cluster.healAndVerify();
+        stream.recover(stream.planRecovery(List.of()), c);
+        assertThat(stream.readAll()).startsWith("first", LAST);
+    }
+
+    @Test
+    void onceTheOthersHaveCaughtUpTheyGoOnWithoutIt() {
+        SimStream stream = breakOffTheCatchUp(false, "a", "b", "c", "d", "e");
+        c.start();
+        cluster.runFor(ofSeconds(10));
+        assertThat(cluster.registry().lastExclusionOf(stream).awaitsMark()).isFalse();
+
+        c.crash();
+        cluster.runFor(ofSeconds(10));
+        c.retireKeepingDisk();
+
+        assertThat(stream.readAll()).startsWith("first", LAST);
+        cluster.healAndVerify();
+        assertThat(d.savedCopies().count()).isZero();
+    }
+
+    @Test
+    void ifItsLossIsAcceptedTheExcludedSaveWhatTheStreamLacks() {
+        SimStream stream = breakOffTheCatchUp(false, "a", "b", "c", "d", "e");
+        stream.history().forgiveLossFrom(1);
+
+        c.retire();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(stream.readAll()).containsExactly("first");
+        requireSavedBy(d, stream);
+    }
+
+    @Test
+    void soDoTheyIfARecoveryGoesOnWithTheMemberThatLagged() {
+        SimStream stream = breakOffTheCatchUp(false, "a", "c", "d");
+        c.retire();
+        cluster.runFor(ofSeconds(5));
+
+        stream.salvageOnto("b");
+
+        assertThat(stream.readAll()).containsExactly("first");
+        requireSavedBy(d, stream);
+    }
+
+    private SimStream breakOffTheCatchUp(boolean beforeFinalize, String... members) {
+        if (beforeFinalize) {
+            cluster.registry().foundAtVersion(ClusterVersion.FOURTH);
+        }
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled(members);
+        stream.appendAndAwaitAck("first");
+        cluster.runFor(ofSeconds(3));
+        Stream.of(a, b).forEach(SimNode::crash);
+        stream.appendAndAwaitAck(LAST);
+        cluster.nodes().forEach(SimNode::crash);
+        Stream.of(a, b, c).forEach(SimNode::start);
+        cluster.runFor(ofSeconds(10));
+        int epoch = stream.record().epoch();
+        cluster.registry().onChange((_, record) -> {
+            if (record.epoch() == epoch + 1) {
+                c.crash();
+            }
+        });
+        vouch();
+        assertThat(stream.quorum()).contains("a", "c").doesNotContain("d", "e");
+        if (beforeFinalize) {
+            cluster.registry().finalizeVersion();
+        }
+        return stream;
+    }
+
+    private void vouch() {
+        var _ = cluster.vouching().vouch();
+        cluster.runFor(ofMinutes(1));
+    }
+
+    private void requireSavedBy(SimNode excluded, SimStream stream) {
+        cluster.heal();
+        cluster.runFor(ofMinutes(2));
+        assertThat(cluster.registry().toDrop(excluded.id())).isEmpty();
+        assertThat(excluded.savedCopies().of(stream.name())).anyMatch(event -> event.position() == 1);
+    }
+
+    private SimNode addNode(String name) {
+        return cluster.addNode(name, Hardware.ordinary("zone", 1));
+    }
+}
