@@ -325,8 +325,8 @@ class RecoveryPlanTest {
                 List.of(excluded, damaged));
 
         assertThat(plan.end()).isEqualTo(keptEnd);
-        plan.read((part, _) -> assertThat(part.events().toEvents(part.firstPosition()))
-                .allMatch(event -> event.timeMillis() == 0));
+        plan.read((part, _) ->
+                assertThat(part.events().toEvents(part.firstPosition())).allMatch(event -> event.timeMillis() == 0));
     }
 
     private static StreamRecord recoveredFrom(Point end, Point committed) {

@@ -1,8 +1,5 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.registry.Job;
-import io.streamlift.protocol.registry.LastExclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.NodeList;
@@ -11,8 +8,11 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Exclusion;
+import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.LastExclusion;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Done;
 import io.streamlift.protocol.registry.RegistryReply.Excluded;
 import io.streamlift.protocol.registry.RegistryReply.Probe;

@@ -159,7 +159,8 @@ final class Durability {
         int epoch = cluster.exclusions().lastEpochOf(stream);
         SimRegistry registry = cluster.registry();
         return epoch > 0
-                && (!registry.hasFifthVersion() || registry.lastExclusionOf(stream).awaitsMark())
+                && (!registry.hasFifthVersion()
+                        || registry.lastExclusionOf(stream).awaitsMark())
                 && !stream.record()
                         .quorum()
                         .majority(node -> autopsy(node, autopsies)

@@ -1,6 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.registry.LastExclusion;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.recovery.RecoveryCheck;
@@ -14,6 +13,7 @@ import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.Job;
+import io.streamlift.protocol.registry.LastExclusion;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RebuildStep;

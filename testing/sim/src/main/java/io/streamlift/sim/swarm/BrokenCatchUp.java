@@ -36,8 +36,7 @@ final class BrokenCatchUp {
         int minority = (members.size() - 1) / 2;
         SimNode holder = members.getFirst();
         List<SimNode> lagging = members.subList(1, 1 + minority);
-        List<SimNode> absent =
-                members.subList(members.size() - (dice.chance(0.7) ? minority : 1), members.size());
+        List<SimNode> absent = members.subList(members.size() - (dice.chance(0.7) ? minority : 1), members.size());
         cluster.world().note("seed", lagging + " will lag behind " + holder + " when " + absent + " are excluded");
 
         lagging.forEach(SimNode::crash);

@@ -1,6 +1,5 @@
 package io.streamlift.sim.swarm;
 
-import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -8,6 +7,7 @@ import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.sim.cluster.Backup;
 import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Dice;
 import java.time.Duration;
@@ -95,8 +95,11 @@ final class Vouches {
 
     /** It may retire several nodes, so nothing follows it. Only at factor 5 can a majority of those that stay lack an event. */
     void breakOffACatchUpSometimes(Operator operator) {
-        if (dice.chance(mix.maxFactor() == Limits.MAX_FACTOR ? 0.6 : 0.1) && mix.maxFactor() >= 3 && !cluster.hasLatentDamage()) {
-            new BrokenCatchUp(cluster, load, dice).play(dice.chance(0.7) ? mix.maxFactor() : dice.between(3, mix.maxFactor()));
+        if (dice.chance(mix.maxFactor() == Limits.MAX_FACTOR ? 0.6 : 0.1)
+                && mix.maxFactor() >= 3
+                && !cluster.hasLatentDamage()) {
+            new BrokenCatchUp(cluster, load, dice)
+                    .play(dice.chance(0.7) ? mix.maxFactor() : dice.between(3, mix.maxFactor()));
             if (operator.recoverSome()) {
                 cluster.healAndVerify();
             }

@@ -13,8 +13,6 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The last event is on c, d and e when the power fails. A true vouch excludes d and e, and c crashes before a and b have caught up with it.
@@ -22,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class CatchUpAfterExclusionTest {
     private static final String LAST = "on a bare majority";
+    private static final String[] FIVE = {"a", "b", "c", "d", "e"};
 
     private final SimulatedCluster cluster = SimulatedCluster.of(1);
     private final SimNode a = addNode("a");
@@ -30,11 +29,17 @@ class CatchUpAfterExclusionTest {
     private final SimNode d = addNode("d");
     private final SimNode e = addNode("e");
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theStreamWaitsForItsOnlyWholeMemberOnceTheExcludedAreRetired(boolean beforeFinalize) {
-        SimStream stream = breakOffTheCatchUp(beforeFinalize, "a", "b", "c", "d", "e");
+    @Test
+    void theStreamWaitsForItsOnlyWholeMemberOnceTheExcludedAreRetired() {
+        requireWaitingWithoutTheExcluded(breakOffTheCatchUp(FIVE));
+    }
 
+    @Test
+    void soItDoesIfItExcludedThemBeforeTheClusterWasFinalized() {
+        requireWaitingWithoutTheExcluded(breakOffTheCatchUpAndFinalize());
+    }
+
+    private void requireWaitingWithoutTheExcluded(SimStream stream) {
         d.retire();
         e.retire();
         vouch();
@@ -44,14 +49,23 @@ class CatchUpAfterExclusionTest {
         assertThat(stream.readAll()).startsWith("first", LAST);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void noVouchStandsInForThatMemberAndARecoveryFindsTheExcludedCopies(boolean beforeFinalize) {
-        SimStream stream = breakOffTheCatchUp(beforeFinalize, "a", "b", "c", "d", "e");
+    @Test
+    void noVouchStandsInForThatMemberAndARecoveryFindsTheExcludedCopies() {
+        requireRecoveryWithoutTheWholeMember(breakOffTheCatchUp(FIVE));
+    }
+
+    @Test
+    void norDoesOneIfTheExclusionCameBeforeTheClusterWasFinalized() {
+        requireRecoveryWithoutTheWholeMember(breakOffTheCatchUpAndFinalize());
+    }
+
+    private void requireRecoveryWithoutTheWholeMember(SimStream stream) {
         assertThat(c.askToRetire(false))
-                .isInstanceOfSatisfying(RegistryReply.Rejected.class, refusal -> assertThat(refusal.reason())
-                        .contains("have yet to catch up")
-                        .doesNotContain("cluster vouch"));
+                .isInstanceOfSatisfying(
+                        RegistryReply.Rejected.class,
+                        refusal -> assertThat(refusal.reason())
+                                .contains("have yet to catch up")
+                                .doesNotContain("cluster vouch"));
 
         c.retireKeepingDisk();
         vouch();
@@ -65,7 +79,7 @@ class CatchUpAfterExclusionTest {
 
     @Test
     void onceTheOthersHaveCaughtUpTheyGoOnWithoutIt() {
-        SimStream stream = breakOffTheCatchUp(false, "a", "b", "c", "d", "e");
+        SimStream stream = breakOffTheCatchUp(FIVE);
         c.start();
         cluster.runFor(ofSeconds(10));
         assertThat(cluster.registry().lastExclusionOf(stream).awaitsMark()).isFalse();
@@ -81,7 +95,7 @@ class CatchUpAfterExclusionTest {
 
     @Test
     void ifItsLossIsAcceptedTheExcludedSaveWhatTheStreamLacks() {
-        SimStream stream = breakOffTheCatchUp(false, "a", "b", "c", "d", "e");
+        SimStream stream = breakOffTheCatchUp(FIVE);
         stream.history().forgiveLossFrom(1);
 
         c.retire();
@@ -93,7 +107,7 @@ class CatchUpAfterExclusionTest {
 
     @Test
     void soDoTheyIfARecoveryGoesOnWithTheMemberThatLagged() {
-        SimStream stream = breakOffTheCatchUp(false, "a", "c", "d");
+        SimStream stream = breakOffTheCatchUp("a", "c", "d");
         c.retire();
         cluster.runFor(ofSeconds(5));
 
@@ -103,10 +117,14 @@ class CatchUpAfterExclusionTest {
         requireSavedBy(d, stream);
     }
 
-    private SimStream breakOffTheCatchUp(boolean beforeFinalize, String... members) {
-        if (beforeFinalize) {
-            cluster.registry().foundAtVersion(ClusterVersion.FOURTH);
-        }
+    private SimStream breakOffTheCatchUpAndFinalize() {
+        cluster.registry().foundAtVersion(ClusterVersion.FOURTH);
+        SimStream stream = breakOffTheCatchUp(FIVE);
+        cluster.registry().finalizeVersion();
+        return stream;
+    }
+
+    private SimStream breakOffTheCatchUp(String... members) {
         cluster.startAll();
         SimStream stream = cluster.createStreamOn("a");
         stream.moveAndAwaitSettled(members);
@@ -125,9 +143,6 @@ class CatchUpAfterExclusionTest {
         });
         vouch();
         assertThat(stream.quorum()).contains("a", "c").doesNotContain("d", "e");
-        if (beforeFinalize) {
-            cluster.registry().finalizeVersion();
-        }
         return stream;
     }
 
