@@ -30,8 +30,14 @@ public final class Availability {
     /** Those of them that have started since that report. */
     private final BitSet startedBehindDownPeer = new BitSet();
 
+    private final RecordCounts census;
+
+    /** See {@link ExclusionWaits}. It takes a pass over all shapes, which most queries do not need. */
+    private @Nullable BitSet madeToWait;
+
     public Availability(NodeTable nodes, RecordCounts census) {
         this.nodes = nodes;
+        this.census = census;
         BitSet lastReports = new BitSet();
         for (NodeEntry node : nodes.all()) {
             // An isolated node misses all its peers, through no fault of theirs.
@@ -65,11 +71,14 @@ public final class Availability {
     }
 
     public Readiness of(int node) {
-        return nodes.get(node).health.isProven() ? of(node, startedBehindDownPeer) : Readiness.UNPROVEN;
+        if (madeToWait == null) {
+            madeToWait = ExclusionWaits.find(nodes, census);
+        }
+        return nodes.get(node).health.isProven() && !madeToWait.get(node) ? of(node, startedBehindDownPeer) : Readiness.UNPROVEN;
     }
 
     /** How a starting node can become ready without the leaders that it lagged behind. Null if that would not be enough, or cannot be done. */
-    public @Nullable MissedLeaders missedLeaders(int node, RecordCounts census) {
+    public @Nullable MissedLeaders missedLeaders(int node) {
         if (!laggedBehindDownPeer.get(node) || of(node, new BitSet()) != Readiness.READY) {
             return null;
         }
@@ -126,7 +135,7 @@ public final class Availability {
      * An upper bound on the streams that wait. Nodes say how many of their replicas are unproven, but not which, so a
      * shape that such replicas could block is counted only as far as there are any.
      */
-    public long countWaiting(RecordCounts census) {
+    public long countWaiting() {
         long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, false));
         long unproven = nodes.all().stream()
                 .filter(NodeEntry::isUp)
@@ -136,7 +145,7 @@ public final class Availability {
     }
 
     /** Those of {@link #countWaiting} that lack only nodes which are cut off from the registry alone. */
-    public long countUnknown(RecordCounts census) {
+    public long countUnknown() {
         BitSet cutOff = new BitSet();
         Lookouts lookouts = new Lookouts(nodes, census);
         nodes.all().stream()
@@ -150,7 +159,7 @@ public final class Availability {
     }
 
     /** Those of {@link #countWaiting} that have a majority only with silent nodes. Nobody can tell whether those serve or are dead. */
-    public long countUnreachable(RecordCounts census) {
+    public long countUnreachable() {
         return census.sum(shape -> {
             NodeList quorum = shape.quorum();
             return !quorum.majority(this::isInTouch)

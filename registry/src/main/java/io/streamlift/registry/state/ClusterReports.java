@@ -80,7 +80,7 @@ final class ClusterReports {
                         node.usedBytes,
                         node.freeBytes))
                 .toList();
-        long unknown = availability.countUnknown(tables.census);
+        long unknown = availability.countUnknown();
         Globals globals = tables.globals;
         return new Cluster(new ClusterStatus(
                 globals.cluster,
@@ -97,7 +97,7 @@ final class ClusterReports {
     }
 
     Unreachable countUnreachable() {
-        return new Unreachable(new Availability(nodes, tables.census).countUnreachable(tables.census));
+        return new Unreachable(new Availability(nodes, tables.census).countUnreachable());
     }
 
     /** A retired node's files are counted by the node that has its directory now, if any. */
@@ -129,7 +129,7 @@ final class ClusterReports {
     RegistryReply requireReady(int node) {
         Rejection.require(nodes.exists(node) && nodes.isUp(node), "the node is not up");
         Availability availability = new Availability(nodes, tables.census);
-        RegistryReply missed = availability.missedLeaders(node, tables.census);
+        RegistryReply missed = availability.missedLeaders(node);
         if (missed != null) {
             return missed;
         }
@@ -205,7 +205,7 @@ final class ClusterReports {
     private long count(StreamCondition condition, Availability availability) {
         Zones zones = new Zones(nodes, waves);
         return condition == StreamCondition.WAITING
-                ? availability.countWaiting(tables.census)
+                ? availability.countWaiting()
                 : tables.census.sum(shape -> holds(condition, shape, availability, zones));
     }
 

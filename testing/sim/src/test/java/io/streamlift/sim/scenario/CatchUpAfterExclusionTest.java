@@ -1,5 +1,7 @@
 package io.streamlift.sim.scenario;
 
+import io.streamlift.protocol.registry.RecordChange;
+import java.util.ArrayList;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -115,6 +117,49 @@ class CatchUpAfterExclusionTest {
 
         assertThat(stream.readAll()).containsExactly("first");
         requireSavedBy(d, stream);
+    }
+
+    /** Neither a nor b has restarted, and their heartbeats say nothing of the vote until it has been cast. */
+    @Test
+    void noMemberIsCalledProvenWhileItMayHaveVotedToExcludeOthers() {
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled(FIVE);
+        cluster.runFor(ofSeconds(30));
+        Stream.of(c, d, e).forEach(SimNode::crash);
+        c.start();
+        cluster.runFor(ofSeconds(10));
+        assertThat(isCalledProven(b)).isTrue();
+        List<Boolean> calledProven = new ArrayList<>();
+        cluster.registry().onAsked(change -> {
+            if (change instanceof RecordChange.Exclude || change instanceof RecordChange.MarkCommitted) {
+                calledProven.add(isCalledProven(b));
+            }
+        });
+
+        vouch();
+
+        assertThat(calledProven).hasSizeGreaterThan(1).containsOnly(false);
+        assertThat(isCalledProven(b)).isTrue();
+    }
+
+    @Test
+    void aLostStreamKeepsNoneOfItsMembersFromBeingReady() {
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled(FIVE);
+        b.crash();
+        stream.appendAndAwaitAck("missed by b");
+        Stream.of(c, d, e).forEach(SimNode::retire);
+
+        cluster.healAndVerify();
+
+        assertThat(stream.isLost()).isTrue();
+        assertThat(cluster.registry().isReady(b)).isTrue();
+    }
+
+    private boolean isCalledProven(SimNode node) {
+        return cluster.registry().status().nodes().get(node.id() - 1).proven();
     }
 
     private SimStream breakOffTheCatchUpAndFinalize() {
