@@ -74,7 +74,9 @@ public final class Availability {
         if (madeToWait == null) {
             madeToWait = ExclusionWaits.find(nodes, census);
         }
-        return nodes.get(node).health.isProven() && !madeToWait.get(node) ? of(node, startedBehindDownPeer) : Readiness.UNPROVEN;
+        return nodes.get(node).health.isProven() && !madeToWait.get(node)
+                ? of(node, startedBehindDownPeer)
+                : Readiness.UNPROVEN;
     }
 
     /** How a starting node can become ready without the leaders that it lagged behind. Null if that would not be enough, or cannot be done. */

@@ -44,7 +44,8 @@ final class ExclusionWaits {
                 && (!health.audited()
                         || quorum.count(peer -> health.uncompared().contains(peer)
                                         || (health.witnesses().contains(peer)
-                                                && (!nodes.isUp(peer) || health.unreachable().contains(peer))))
+                                                && (!nodes.isUp(peer)
+                                                        || health.unreachable().contains(peer))))
                                 > 0);
     }
 }
