@@ -13,7 +13,6 @@ import io.streamlift.protocol.registry.AuditNote;
 import io.streamlift.protocol.stream.StreamName;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Auditor {
     /** Records nothing. */
     public static final Auditor NONE = new Auditor(Authenticator.open(), null);
+
+    static final String NOT_KEPT =
+            "the change may have been made, but neither the registry nor this node's disk takes its entry for the audit trail";
 
     private static final AttributeKey<Auditor> KEY = AttributeKey.valueOf("auditor");
 
@@ -51,21 +53,17 @@ public final class Auditor {
         return ClientHooks.adminOf(client, request -> attribute(caller, request));
     }
 
-    /** Runs an erasure, and completes as it does, once that is noted. Throws {@link Denial} while no note can be kept. */
+    /** Runs an erasure, and completes as it does, once its note is kept. Throws {@link Denial} while no note can be kept. */
     public <T> CompletableFuture<T> erase(
             Caller caller, String stream, List<Long> positions, Supplier<CompletableFuture<T>> erasure) {
-        long[] rising = positions.stream()
-                .mapToLong(Long::longValue)
-                .sorted()
-                .distinct()
-                .toArray();
-        return watch(caller, stream, rising, erasure);
+        List<Long> rising = positions.stream().sorted().distinct().toList();
+        return watch(caller, () -> new Removal(StreamName.of(stream), rising), erasure);
     }
 
     /** The same, for a deletion for good. */
     public <T> CompletableFuture<T> deleteForGood(
             Caller caller, String stream, Supplier<CompletableFuture<T>> deletion) {
-        return watch(caller, stream, new long[0], deletion);
+        return watch(caller, () -> Removal.deletionOf(StreamName.of(stream)), deletion);
     }
 
     void requireRoom() {
@@ -79,25 +77,40 @@ public final class Auditor {
                 : request.anonymous();
     }
 
-    /** With no positions, it notes a deletion for good. */
-    CompletableFuture<?> note(Caller caller, StreamName stream, long[] positions, boolean isCertain) {
-        List<Long> first =
-                Arrays.stream(positions).limit(AuditNote.MAX_POSITIONS).boxed().toList();
-        return queue.add(
-                new AuditNote(System.currentTimeMillis(), actorOf(caller), stream, positions.length, first, isCertain));
+    /** Completes as {@link AuditQueue#add} does. */
+    CompletableFuture<Boolean> note(Caller caller, List<Removal> removals, boolean isCertain) {
+        long nowMillis = System.currentTimeMillis();
+        Actor actor = actorOf(caller);
+        return queue.add(removals.stream()
+                .map(removal -> new AuditNote(
+                        nowMillis,
+                        actor,
+                        removal.stream(),
+                        removal.positions().size(),
+                        removal.positions().stream().limit(AuditNote.MAX_POSITIONS).toList(),
+                        isCertain))
+                .toList());
     }
 
+    /** {@code removal} is asked only once the client has taken the name for a valid one. */
     private <T> CompletableFuture<T> watch(
-            Caller caller, String stream, long[] positions, Supplier<CompletableFuture<T>> change) {
+            Caller caller, Supplier<Removal> removal, Supplier<CompletableFuture<T>> change) {
         requireRoom();
         CompletableFuture<T> outcome = change.get();
+        if (equals(NONE)) {
+            return outcome;
+        }
         return outcome.whenComplete((_, failure) -> {
                     if (failure != null && isUnknown(failure)) {
-                        var _ = note(caller, StreamName.of(stream), positions, false);
+                        var _ = note(caller, List.of(removal.get()), false);
                     }
                 })
-                .thenCompose(result ->
-                        note(caller, StreamName.of(stream), positions, true).thenApply(_ -> result));
+                .thenCompose(result -> note(caller, List.of(removal.get()), true).thenApply(isKept -> {
+                    if (!isKept) {
+                        throw ClientHooks.exception(ErrorCode.UNKNOWN, NOT_KEPT);
+                    }
+                    return result;
+                }));
     }
 
     private static boolean isUnknown(Throwable failure) {

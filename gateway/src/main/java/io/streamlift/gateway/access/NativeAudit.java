@@ -4,28 +4,38 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.stream.Erasure;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Audits one connection to the native port. Its admin requests are given their caller. Its erasures and deletions for good are watched, and
- * the answer to one that was made waits for its note. Requests pass on the connection's loop, and answers on any.
+ * Audits one connection to the native port. Its admin requests are given their caller. Requests pass on the connection's loop, and answers
+ * on any.
+ *
+ * <p>A request that makes a {@link Removal} is served under a negative id, which no client can send and no frame can carry. So whatever ids
+ * the client picks, the decision on that request comes here and to nowhere else, and the client is told it only once its note is kept.
  */
 public final class NativeAudit {
-    /** A deletion has no positions. */
-    private record Watched(StreamName stream, long[] positions) {}
+    private record Watched(long clientsId, List<Removal> removals) {}
 
     private final Auditor auditor;
     private final Caller caller;
     private final Consumer<List<Response>> answers;
 
-    /** By the ids of their requests. */
+    /** By the ids under which they are served. */
     private final Map<Long, Watched> watched = new ConcurrentHashMap<>(0);
+
+    private long lastId;
+    private volatile boolean hasWatched;
 
     /** {@code answers} is given those that it refuses or has held back. */
     public NativeAudit(Auditor auditor, Caller caller, Consumer<List<Response>> answers) {
@@ -34,89 +44,125 @@ public final class NativeAudit {
         this.answers = answers;
     }
 
-    /** To be given each request before its rights are checked. */
-    public Request attribute(Request request) {
-        return request instanceof Request.Administer(long id, AdminRequest asked)
-                ? new Request.Administer(id, auditor.attribute(caller, asked))
-                : request;
+    /** To be given all requests before their rights are checked, since that check passes some to the registry. It changes the list. */
+    public void attribute(List<Request> requests) {
+        for (ListIterator<Request> each = requests.listIterator(); each.hasNext(); ) {
+            if (each.next() instanceof Request.Administer(long id, AdminRequest asked)) {
+                Request request = new Request.Administer(id, auditor.attribute(caller, asked));
+                List<Removal> removals = Removal.in(asked.anonymous(), caller);
+                if (removals.isEmpty() || !refuses(request)) {
+                    each.set(watch(request, removals));
+                } else {
+                    each.remove();
+                }
+            }
+        }
     }
 
     /** Takes the requests that the caller may make, and returns those to serve. */
     public List<Request> watch(List<Request> allowed) {
-        List<Request> served = allowed;
-        for (Request request : allowed) {
-            Watched change = changeIn(request);
-            if (change != null) {
-                try {
-                    auditor.requireRoom();
-                    noteDoubt(watched.put(request.id(), change));
-                } catch (Denial full) {
-                    answers.accept(List.of(new Response.Failure(request.id(), ErrorCode.REFUSED, full.reason())));
-                    served = served.stream()
-                            .filter(other -> other.id() != request.id())
-                            .toList();
-                }
+        List<Request> served = null;
+        for (int i = 0; i < allowed.size(); i++) {
+            Request request = allowed.get(i);
+            List<Removal> removals = Removal.in(request);
+            if (served == null && !removals.isEmpty()) {
+                served = new ArrayList<>(allowed.subList(0, i));
+            }
+            if (served != null && (removals.isEmpty() || !refuses(request))) {
+                served.add(watch(request, removals));
             }
         }
-        return served;
+        return served == null ? allowed : served;
     }
 
-    /** Returns the answers that can be sent at once. */
+    /** To be given all answers. Returns those that can be sent at once. */
     public List<Response> sending(List<Response> responses) {
-        return watched.isEmpty()
-                ? responses
-                : responses.stream().filter(response -> !holdsBack(response)).toList();
+        if (!hasWatched) {
+            return responses;
+        }
+        List<Response> sent = new ArrayList<>(responses.size());
+        for (Response response : responses) {
+            Response now = response.id() < 0 ? take(response) : response;
+            if (now != null) {
+                sent.add(now);
+            }
+        }
+        return sent;
     }
 
     /** Nobody will see how the open requests end. */
     public void close() {
-        watched.keySet().forEach(id -> noteDoubt(watched.remove(id)));
+        for (long id : watched.keySet()) {
+            Watched open = watched.remove(id);
+            if (open != null) {
+                var _ = auditor.note(caller, open.removals, false);
+            }
+        }
     }
 
-    private boolean holdsBack(Response response) {
-        Watched change = watched.remove(response.id());
-        if (change != null && isMade(response)) {
-            var _ = auditor.note(caller, change.stream, change.positions, true)
-                    .thenRun(() -> answers.accept(List.of(response)));
+    private boolean refuses(Request request) {
+        try {
+            auditor.requireRoom();
+            return false;
+        } catch (Denial full) {
+            answers.accept(List.of(new Response.Failure(request.id(), ErrorCode.REFUSED, full.reason())));
             return true;
         }
-        if (mayBeMade(response)) {
-            noteDoubt(change);
-        }
-        return false;
     }
 
-    private void noteDoubt(@Nullable Watched change) {
-        if (change != null) {
-            var _ = auditor.note(caller, change.stream, change.positions, false);
+    private Request watch(Request request, List<Removal> removals) {
+        if (removals.isEmpty()) {
+            return request;
         }
+        hasWatched = true;
+        watched.put(--lastId, new Watched(request.id(), removals));
+        return RequestIds.replaced(request, lastId);
     }
 
-    private static @Nullable Watched changeIn(Request request) {
-        if (request instanceof Request.Append append && append.isErasure()) {
-            long[] positions =
-                    Erasure.positionsIn(append.events().toEvents(0).getFirst().event());
-            return positions.length == 0 ? null : new Watched(append.stream(), positions);
+    /** Returns what to tell the client at once, if anything. */
+    private @Nullable Response take(Response response) {
+        boolean isInterim = response instanceof Response.Deferred;
+        Watched open = isInterim ? watched.get(response.id()) : watched.remove(response.id());
+        if (open == null) {
+            return null;
         }
-        return request instanceof Request.Retain retain
-                        && !retain.onlyAsks()
-                        && retain.wanted().deleted()
-                ? new Watched(retain.stream(), new long[0])
-                : null;
+        Response answer = RequestIds.replaced(response, open.clientsId);
+        List<Removal> made = madeBy(answer, open.removals);
+        List<Removal> noted = mayBeMade(answer) && made.isEmpty() ? open.removals : made;
+        if (noted.isEmpty()) {
+            return answer;
+        }
+        var _ = auditor.note(caller, noted, !made.isEmpty())
+                .thenAccept(isKept -> answers.accept(List.of(
+                        isKept || made.isEmpty()
+                                ? answer
+                                : new Response.Failure(open.clientsId, ErrorCode.UNKNOWN, Auditor.NOT_KEPT))));
+        return null;
     }
 
-    private static boolean isMade(Response response) {
+    private static List<Removal> madeBy(Response response, List<Removal> asked) {
         return switch (response) {
-            case Response.Appended _ -> true;
-            case Response.Retained retained ->
-                retained.made() && retained.record().retention().deleted();
-            case Response.Redirect redirect -> redirect.made() != null && isMade(redirect.made());
-            default -> false;
+            case Response.Appended _ -> asked;
+            case Response.Retained retained when retained.made() && retained.record().retention().deleted() -> asked;
+            case Response.Redirect redirect when redirect.made() != null -> madeBy(redirect.made(), asked);
+            case Response.Administered(long _, RegistryReply.Streams existing) -> {
+                Set<StreamName> untouched =
+                        existing.streams().stream().map(StreamEntry::stream).collect(Collectors.toSet());
+                yield asked.stream()
+                        .filter(removal -> !untouched.contains(removal.stream()))
+                        .toList();
+            }
+            default -> List.of();
         };
     }
 
+    /** The core calls every failure after a write "unknown". */
     private static boolean mayBeMade(Response response) {
-        return (response instanceof Response.Redirect redirect && redirect.maybeStored())
-                || (response instanceof Response.Failure failure && failure.code() == ErrorCode.UNKNOWN);
+        return switch (response) {
+            case Response.Redirect redirect -> redirect.maybeStored();
+            case Response.Failure failure -> failure.code() == ErrorCode.UNKNOWN;
+            case Response.Administered administered -> administered.reply() instanceof RegistryReply.Unavailable;
+            default -> false;
+        };
     }
 }

@@ -25,9 +25,22 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
 
+@Timeout(120)
 class AuditQueueTest {
     private static final StreamName STREAM = StreamName.of("s");
+
+    @TempDir
+    Path dir;
 
     @Test
     void everyNoteArrivesOnceAndInOrderThroughLostRequestsAndLostAnswers() throws InterruptedException {
@@ -45,7 +58,7 @@ class AuditQueueTest {
         });
 
         LongStream.range(0, 3_000).forEach(time -> {
-            var _ = queue.add(noteAt(time));
+            var _ = queue.add(List.of(noteAt(time)));
         });
         for (int waits = 0; queue.waiting() > 0 && waits < 6_000; waits++) {
             Thread.sleep(10);
@@ -57,7 +70,7 @@ class AuditQueueTest {
     @Test
     void erasingGoesOnWithoutTheRegistryUntilNoMoreNotesCanBeKept() {
         Authenticator gate = new Authenticator(null, _ -> new CompletableFuture<>());
-        gate.audit().start(1);
+        gate.audit().start(1, file());
         Auditor auditor = new Auditor(gate, null);
         Supplier<CompletableFuture<Long>> erase =
                 () -> auditor.erase(Caller.UNLIMITED, "s", List.of(1L), () -> CompletableFuture.completedFuture(9L));
@@ -69,28 +82,86 @@ class AuditQueueTest {
     }
 
     @Test
-    void anErasureWhoseAnswerNobodySeesIsNotedAsUnknownAndNoCallerCanNameAnother() {
-        List<RegistryRequest> asked = new ArrayList<>();
-        Authenticator gate = new Authenticator(null, request -> {
-            asked.add(request);
+    void whatWasAnsweredReachesTheTrailOnceThoughItsProcessStops() throws IOException {
+        Trail trail = new Trail();
+        AuditQueue first = new AuditQueue(request -> {
+            // The registry takes the first batch, and its answer is lost.
+            var _ = trail.ask(request);
             return new CompletableFuture<>();
         });
-        gate.audit().start(1);
-        Caller caller = new Caller(7, "token 7 (mod)", List.of(Grant.EVERYTHING));
-        NativeAudit audit = new NativeAudit(new Auditor(gate, null), caller, _ -> {});
-        Actor actor = new Actor("token 7 (mod)", "");
-        var revoke = new AdminRequest.RevokeToken(1);
+        first.start(1, file());
+        assertThat(LongStream.range(0, 600).mapToObj(time -> first.add(List.of(noteAt(time)))).toList())
+                .allMatch(CompletableFuture::join);
 
-        assertThat(audit.attribute(
-                        new Request.Administer(1, new AdminRequest.Attributed(new Actor("another", ""), revoke))))
-                .isEqualTo(new Request.Administer(1, new AdminRequest.Attributed(actor, revoke)));
+        AuditQueue second = new AuditQueue(trail::ask);
+        second.start(1, Files.copy(file(), dir.resolve("after the restart")));
+        assertThat(second.add(List.of(noteAt(600))).join()).isTrue();
+        await(() -> second.waiting() == 0 && Files.notExists(dir.resolve("after the restart")));
 
-        EventBlock erasure = EventBlock.erasing(Erasure.of(new UUID(1, 1), 4, 2));
-        assertThat(audit.watch(List.of(new Request.Append(2, STREAM, 0, false, Request.ANY_POSITION, erasure))))
-                .hasSize(1);
-        audit.close();
-        AuditNote note = ((NodeRequest.AddAuditNotes) asked.getFirst()).notes().getFirst();
-        assertThat(note).isEqualTo(new AuditNote(note.timeMillis(), actor, STREAM, 2, List.of(2L, 4L), false));
+        assertThat(trail.times).isEqualTo(LongStream.rangeClosed(0, 600).boxed().toList());
+    }
+
+    @Test
+    void damageToTheFileCostsOnlyTheBatchThatItHits() throws IOException {
+        AuditQueue first = new AuditQueue(_ -> new CompletableFuture<>());
+        first.start(1, file());
+        assertThat(List.of(first.add(List.of(noteAt(0))), first.add(List.of(noteAt(1)))))
+                .allMatch(CompletableFuture::join);
+        byte[] bytes = Files.readAllBytes(file());
+        bytes[20] ^= 1;
+
+        Trail trail = new Trail();
+        AuditQueue second = new AuditQueue(trail::ask);
+        Path damaged = Files.write(dir.resolve("damaged"), bytes);
+        second.start(1, damaged);
+        await(() -> Files.notExists(damaged));
+
+        assertThat(trail.times).containsExactly(1L);
+    }
+
+    @Test
+    void anErasureIsNotAcknowledgedWhileNeitherTheRegistryNorTheDiskTakesItsNote() throws IOException {
+        Authenticator gate = new Authenticator(null, _ -> new CompletableFuture<>());
+        Path unwritable = dir.resolve("missing/notes");
+        gate.audit().start(1, unwritable);
+
+        var erasure = new Auditor(gate, null)
+                .erase(Caller.UNLIMITED, "s", List.of(1L), () -> CompletableFuture.completedFuture(9L));
+
+        assertThatThrownBy(erasure::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        StreamliftException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN));
+        Files.createDirectory(dir.resolve("missing"));
+        await(() -> Files.exists(unwritable));
+    }
+
+    private Path file() {
+        return dir.resolve("notes");
+    }
+
+    private static void await(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.currentThread().isInterrupted()).isFalse();
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+
+    /** Takes each batch once, by the registry's rule. */
+    private static final class Trail {
+        final List<Long> times = new CopyOnWriteArrayList<>();
+        private long process;
+        private long number;
+
+        synchronized CompletableFuture<RegistryReply> ask(RegistryRequest request) {
+            var batch = (NodeRequest.AddAuditNotes) request;
+            if (batch.process() != process || batch.batch() > number) {
+                process = batch.process();
+                number = batch.batch();
+                batch.notes().forEach(note -> times.add(note.timeMillis()));
+            }
+            return CompletableFuture.completedFuture(new RegistryReply.Done(""));
+        }
     }
 
     private static AuditNote noteAt(long timeMillis) {

@@ -145,6 +145,10 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
         return new Hello(version, role, cluster, OWN_CLIENT, to, token, relayTo);
     }
 
+    public Hello asOutsider() {
+        return new Hello(version, role, cluster, 0, to, token, relayTo);
+    }
+
     public Hello withRelayTo(String address) {
         return new Hello(version, role, cluster, from, to, token, address);
     }

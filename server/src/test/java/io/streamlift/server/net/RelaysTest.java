@@ -123,6 +123,23 @@ class RelaysTest {
                 .isTrue();
     }
 
+    @Test
+    void onlyANodeIsRelayedAsANodesOwnClient(@TempDir Path certs) throws IOException {
+        Authority authority = Authority.create(certs);
+        Tls node = issue(authority, Role.NODE);
+        NativePort port = open(node);
+
+        assertThat(relayedGreeting(port, issue(authority, Role.OPERATOR))).isEqualTo(hello);
+        assertThat(relayedGreeting(port, node)).isEqualTo(hello.asOwnClient());
+    }
+
+    private Hello relayedGreeting(NativePort port, Tls certificate) throws IOException {
+        try (Socket _ = greet(port, certificate.context(Role.NODE).getSocketFactory(), hello.asOwnClient());
+                Socket server = farEnd.accept()) {
+            return Hello.decode(readFrame(server));
+        }
+    }
+
     private NativePort open(@Nullable Tls tls) {
         NativePort port = new NativePort(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

@@ -163,6 +163,7 @@ final class DiskVolume implements Volume, AutoCloseable {
                     || name.startsWith(SET_ASIDE)
                     || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
+                    || name.equals(DiskStorage.AUDIT_NOTES)
                     || name.equals(DiskStorage.SAVED_COPIES)
                     || name.startsWith(".")
                     || name.equals("lost+found"))) {
