@@ -124,6 +124,9 @@ final class AuditFile {
     }
 
     private void reportLoss(Exception cause) {
-        LOG.error("Part of {} cannot be read, so the audit trail may lack erasures or deletions: {}", path, cause.toString());
+        LOG.error(
+                "Part of {} cannot be read, so the audit trail may lack erasures or deletions: {}",
+                path,
+                cause.toString());
     }
 }

@@ -87,7 +87,9 @@ public final class Auditor {
                         actor,
                         removal.stream(),
                         removal.positions().size(),
-                        removal.positions().stream().limit(AuditNote.MAX_POSITIONS).toList(),
+                        removal.positions().stream()
+                                .limit(AuditNote.MAX_POSITIONS)
+                                .toList(),
                         isCertain))
                 .toList());
     }
@@ -105,12 +107,13 @@ public final class Auditor {
                         var _ = note(caller, List.of(removal.get()), false);
                     }
                 })
-                .thenCompose(result -> note(caller, List.of(removal.get()), true).thenApply(isKept -> {
-                    if (!isKept) {
-                        throw ClientHooks.exception(ErrorCode.UNKNOWN, NOT_KEPT);
-                    }
-                    return result;
-                }));
+                .thenCompose(result -> note(caller, List.of(removal.get()), true)
+                        .thenApply(isKept -> {
+                            if (!isKept) {
+                                throw ClientHooks.exception(ErrorCode.UNKNOWN, NOT_KEPT);
+                            }
+                            return result;
+                        }));
     }
 
     private static boolean isUnknown(Throwable failure) {

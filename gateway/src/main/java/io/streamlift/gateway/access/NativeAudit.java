@@ -143,7 +143,8 @@ public final class NativeAudit {
     private static List<Removal> madeBy(Response response, List<Removal> asked) {
         return switch (response) {
             case Response.Appended _ -> asked;
-            case Response.Retained retained when retained.made() && retained.record().retention().deleted() -> asked;
+            case Response.Retained retained
+            when retained.made() && retained.record().retention().deleted() -> asked;
             case Response.Redirect redirect when redirect.made() != null -> madeBy(redirect.made(), asked);
             case Response.Administered(long _, RegistryReply.Streams existing) -> {
                 Set<StreamName> untouched =

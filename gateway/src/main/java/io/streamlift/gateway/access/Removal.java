@@ -25,8 +25,8 @@ record Removal(StreamName stream, List<Long> positions) {
     static List<Removal> in(Request request) {
         return switch (request) {
             case Request.Append append when append.events().hasMarks() -> erasuresIn(append);
-            case Request.Retain retain when !retain.onlyAsks() && retain.wanted().deleted() ->
-                List.of(deletionOf(retain.stream()));
+            case Request.Retain retain
+            when !retain.onlyAsks() && retain.wanted().deleted() -> List.of(deletionOf(retain.stream()));
             default -> List.of();
         };
     }

@@ -41,7 +41,8 @@ final class RequestIds {
     /** An answer of any other kind does not say whether the change was made. */
     static Response replaced(Response response, long id) {
         return switch (response) {
-            case Response.Appended appended -> new Response.Appended(id, appended.firstPosition(), appended.nextPosition());
+            case Response.Appended appended ->
+                new Response.Appended(id, appended.firstPosition(), appended.nextPosition());
             case Response.WrongPosition wrong -> new Response.WrongPosition(id, wrong.nextPosition());
             case Response.Retained retained -> replaced(retained, id);
             case Response.Redirect(long _, var record, int leader, boolean maybeStored, var made) ->

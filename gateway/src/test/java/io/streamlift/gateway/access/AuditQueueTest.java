@@ -3,37 +3,30 @@ package io.streamlift.gateway.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.streamlift.protocol.access.Grant;
-import io.streamlift.protocol.client.Request;
+import io.streamlift.client.StreamliftException;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.registry.Actor;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AuditNote;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
-import io.streamlift.protocol.stream.Erasure;
-import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
-import java.util.ArrayList;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import io.streamlift.client.StreamliftException;
-import io.streamlift.protocol.client.ErrorCode;
 
 @Timeout(120)
 class AuditQueueTest {
@@ -90,7 +83,9 @@ class AuditQueueTest {
             return new CompletableFuture<>();
         });
         first.start(1, file());
-        assertThat(LongStream.range(0, 600).mapToObj(time -> first.add(List.of(noteAt(time)))).toList())
+        assertThat(LongStream.range(0, 600)
+                        .mapToObj(time -> first.add(List.of(noteAt(time))))
+                        .toList())
                 .allMatch(CompletableFuture::join);
 
         AuditQueue second = new AuditQueue(trail::ask);

@@ -80,7 +80,8 @@ class NativeAuditTest {
         Request restoring = importAt(10, erased, erasing(10));
         assertThat(serve(restoring)).isEqualTo(restoring);
 
-        long id = serve(importAt(10, erased, live, erasing(3, 10), erasing(1, 11))).id();
+        long id = serve(importAt(10, erased, live, erasing(3, 10), erasing(1, 11)))
+                .id();
         assertThat(audit.sending(List.of(new Response.Appended(id, 10, 14)))).isEmpty();
 
         assertNoted(STREAM, true, 1L, 3L, 11L);
@@ -132,8 +133,8 @@ class NativeAuditTest {
     private void assertNoted(StreamName stream, boolean isCertain, Long... positions) throws InterruptedException {
         AuditNote note = trail.take();
         assertThat(note)
-                .isEqualTo(
-                        new AuditNote(note.timeMillis(), ACTOR, stream, positions.length, List.of(positions), isCertain));
+                .isEqualTo(new AuditNote(
+                        note.timeMillis(), ACTOR, stream, positions.length, List.of(positions), isCertain));
     }
 
     private static Request erasure(long id, long... positions) {
