@@ -54,11 +54,13 @@ public final class Zones {
                 && !zonesOf(shape.quorum()).contains(zoneOf(node));
     }
 
-    /** Whether a move could spread the quorum now. A rebalance has a goal of its own, and the two would undo each other. */
+    /** Whether a move could spread the quorum now. A rebalance that runs has a goal of its own, and the two would undo each other. */
     boolean canSpread(Shape shape, Placement placement) {
         return isCrowded(shape)
                 && shape.quorum().all(nodes::isUsable)
-                && waves.active().stream().noneMatch(wave -> wave.kind == WaveStatus.Kind.REBALANCE)
+                && waves.active().stream()
+                        .noneMatch(wave -> wave.kind == WaveStatus.Kind.REBALANCE
+                                && (wave.state == WaveStatus.State.RUNNING || !nodes.hasFifthVersion()))
                 && !newcomers(shape, placement).isEmpty();
     }
 

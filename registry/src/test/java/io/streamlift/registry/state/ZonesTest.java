@@ -82,6 +82,22 @@ class ZonesTest {
     }
 
     @Test
+    void aPausedRebalanceDoesNotKeepRepairFromSpreadingAStream() {
+        scene.ask(new SetDefaultFactor(3));
+        scene.createAtHome("old/", 20);
+        scene.add();
+        scene.ask(new AdminRequest.PauseWave(scene.idOf(new Rebalance(scene.token(), 0))));
+        scene.kill(3);
+        assertThat(scene.create(1, "s").quorum().stream()).doesNotContain(3);
+        scene.start(scene.node(3));
+
+        scene.settle();
+
+        assertThat(scene.record(STREAM).quorum().stream()).contains(3);
+        assertThat(scene.status().degraded()).isZero();
+    }
+
+    @Test
     void aRebalanceIsRefusedWhileAZoneIsDown() {
         scene.kill(3);
         assertThat(scene.rejection(new Rebalance(scene.token(), 0))).contains("zone 'z2' is down");
