@@ -1,6 +1,6 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.cluster.InternalStreams;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.stream.StreamName;

@@ -1,6 +1,6 @@
 package io.streamlift.registry.table;
 
-import io.streamlift.protocol.cluster.InternalStreams;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 

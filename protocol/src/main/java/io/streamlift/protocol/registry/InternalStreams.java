@@ -1,4 +1,4 @@
-package io.streamlift.protocol.cluster;
+package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.mirror.Standby;
