@@ -80,7 +80,7 @@ spec:
           ports:
             - { name: native, containerPort: 7300 }
             - { name: http, containerPort: 7301 }
-          # Ready means that it votes. There is no liveness probe, since a member may rightly wait for others for any time.
+          # Ready means that it votes and stores commands. There is no liveness probe, since a member may rightly wait for others for any time.
           readinessProbe:
             httpGet: { path: /readyz, port: http, scheme: HTTPS }
             periodSeconds: 2

@@ -10,4 +10,4 @@
 
 **Cost.** The followers notice a dead leader later. [The audit](../ratis-audit.md) has the numbers.
 
-**Test.** `ReplicatedRegistryTest.aFollowerCallsNoElectionWhileItHasAnAppendOpen`.
+**Test.** `ReplicatedRegistryTest.aFollowerCallsNoElectionWhileItHasAnAppendOpen`. `RegistryFaultsTest` delivers such a batch to real members.

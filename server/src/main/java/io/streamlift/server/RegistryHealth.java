@@ -27,7 +27,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
-/** A registry member's HTTP port. It has {@code /metrics}, and {@code /healthz} and {@code /readyz}, which say 200 once it votes, and until then 503 with what it is waiting for. */
+/** A registry member's HTTP port. It has {@code /metrics}, and {@code /healthz} and {@code /readyz}, which say 200 while it votes and stores commands, and otherwise 503 with the reason. */
 public final class RegistryHealth extends SimpleChannelInboundHandler<HttpObject> {
     private static final JsonFactory JSON = new JsonFactory();
 

@@ -4,6 +4,7 @@ import static io.streamlift.cli.session.Usage.require;
 
 import io.streamlift.cli.session.ClientSecurity;
 import io.streamlift.cli.session.Durations;
+import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.workload.display.Display;
 import io.streamlift.workload.format.Scaling;
 import io.streamlift.workload.format.Share;
@@ -199,8 +200,8 @@ public final class WorkloadCommand {
 
         int write(Recording recording, PrintWriter out) throws IOException {
             Path page = json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".html");
-            Files.writeString(json, JsonReport.of(recording));
-            Files.writeString(page, HtmlReport.of(recording));
+            DurableFiles.replace(json, JsonReport.of(recording));
+            DurableFiles.replace(page, HtmlReport.of(recording));
             out.println("\nThe report is in " + json + ", and its plots in " + page + ".\n");
             out.println(Summary.text(recording));
             out.flush();

@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
     private static final long REST_MILLIS = 50;
-    private static final long TAKING_OFFICE_SECONDS = 20;
 
     /** {@code previous} is the index that the message continues from; {@code round} the latest begun before it left. */
     private record Sent(long previous, int entries, long round, CompletableFuture<byte[]> reply) {}
@@ -64,8 +63,6 @@ final class FollowerAppender extends LogAppenderBase {
     private boolean sameHistory;
 
     private boolean warned;
-    private final long begunNanos = System.nanoTime();
-    private boolean warnedOfDelay;
     private String lastFailure = "none";
 
     FollowerAppender(
@@ -92,7 +89,7 @@ final class FollowerAppender extends LogAppenderBase {
         try {
             while (isRunning()) {
                 try {
-                    warnIfNotInOffice();
+                    watchProgress();
                     step();
                     var _ = wakeUps.tryAcquire(beatNanos() / 2, TimeUnit.NANOSECONDS);
                     wakeUps.drainPermits();
@@ -105,17 +102,12 @@ final class FollowerAppender extends LogAppenderBase {
         }
     }
 
-    /** Its followers go on hearing such a leader, so no other member has anything to say about the outage. */
-    private void warnIfNotInOffice() {
-        if (!warnedOfDelay
-                && System.nanoTime() - begunNanos > TimeUnit.SECONDS.toNanos(TAKING_OFFICE_SECONDS)
-                && !getServer().getInfo().isLeaderReady()) {
-            warnedOfDelay = true;
+    /** Its followers have gone on hearing a leader that is stuck, so no other member has anything to say about the outage. */
+    private void watchProgress() {
+        if (rounds.turnsOutStuck(getServer(), term)) {
             LOG.warn(
-                    "this member was elected {} s ago and does not serve yet; if that lasts, check the members' disks, or restart it."
-                            + " Its log ends at {}, is flushed to {}, committed to {} and applied to {}. {} has stored up to {},"
-                            + " and the last failure in sending to it was: {}",
-                    TAKING_OFFICE_SECONDS,
+                    "this leader commits nothing, and steps down. Its log ends at {}, is flushed to {}, committed to {} and applied"
+                            + " to {}. {} has stored up to {}, and the last failure in sending to it was: {}",
                     getRaftLog().getNextIndex() - 1,
                     getRaftLog().getFlushIndex(),
                     getRaftLog().getLastCommittedIndex(),
@@ -137,8 +129,8 @@ final class FollowerAppender extends LogAppenderBase {
             heartbeat = null;
             settle(answered);
         }
-        if (rounds.isOwnDiskStalled(getServer())) {
-            // Stepping down would need the disk. Silence has the followers elect another.
+        if (rounds.mustGiveWay(getServer())) {
+            // Stepping down would need the disk, or a leader in office. Silence has the followers elect another.
             return;
         }
         if (!sameHistory) {
@@ -243,6 +235,10 @@ final class FollowerAppender extends LogAppenderBase {
             return;
         }
         aligned = true;
+        if (batch != null && reply.getNextIndex() > batch.previous() + batch.entries()) {
+            // It has the batch, and is flushing it or catching up with its commands.
+            rounds.sawWork();
+        }
         if (sent.entries() > 0) {
             rounds.flushed(getFollowerId(), sent.previous() + sent.entries());
             getFollower().updateMatchIndex(sent.previous() + sent.entries());
@@ -280,6 +276,7 @@ final class FollowerAppender extends LogAppenderBase {
                 if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
                     break;
                 }
+                rounds.sawWork();
             }
             restartFrom(snapshot.getIndex() + 1);
             wakeUps.release();
@@ -298,6 +295,7 @@ final class FollowerAppender extends LogAppenderBase {
                 verified.get(beatNanos(), TimeUnit.NANOSECONDS);
                 return;
             } catch (TimeoutException stillReading) {
+                rounds.sawWork();
                 settle(send(snapshot.getTermIndex(), List.of()));
             }
         }

@@ -31,6 +31,10 @@ final class Inbox {
 
     private static final long HOLD_MILLIS = 30_000;
 
+    interface Step<T> {
+        CompletableFuture<T> with(LogWriter writer) throws IOException;
+    }
+
     private record Trial(long candidateTerm, TermIndexProto candidateLog, long ownTerm, RequestVoteReplyProto reply) {}
 
     private final RaftServer.Division division;
@@ -41,6 +45,7 @@ final class Inbox {
     private final Map<ByteString, Trial> grantedTrials = new HashMap<>();
 
     private final LogFetchHandler fetchHandler;
+    private final LogWriter writer;
 
     /**
      * One thread, since Ratis writes to disk in these calls and they must keep their order. Ratis appends a batch some time after it has
@@ -59,32 +64,36 @@ final class Inbox {
         this.machine = machine;
         this.transport = transport;
         fetchHandler = new LogFetchHandler(machine);
+        writer = new LogWriter(division, machine);
     }
 
     /** Fails if the message is refused. */
     CompletableFuture<byte[]> receive(Call.Raft message) {
-        return CompletableFuture.completedFuture(message)
+        return inTurn(_ -> switch (message.kind()) {
+            case COPY ->
+                CompletableFuture.completedFuture(fetchHandler
+                        .give(division, LogFetch.Want.decode(message.payload()))
+                        .encode());
+            case HOLDS -> {
+                RegistryMark mark = RegistryMark.read(new WireReader(message.payload()));
+                yield CompletableFuture.completedFuture(
+                        new byte[] {(byte) (Logs.holds(division, machine.history(), mark) ? 1 : 0)});
+            }
+            default -> handle(message).thenApply(this::tell);
+        });
+    }
+
+    /** Makes a write that no leader has sent, in turn with the messages, and waits for it. */
+    <T> T write(Step<T> step) throws IOException {
+        return Transport.await(inTurn(step));
+    }
+
+    private <T> CompletableFuture<T> inTurn(Step<T> step) {
+        return CompletableFuture.completedFuture(step)
                 .thenComposeAsync(
                         _ -> {
                             try {
-                                return switch (message.kind()) {
-                                    case COPY ->
-                                        CompletableFuture.completedFuture(fetchHandler
-                                                .give(division, LogFetch.Want.decode(message.payload()))
-                                                .encode());
-                                    case HOLDS ->
-                                        CompletableFuture.completedFuture(new byte[] {
-                                            (byte)
-                                                    (Logs.holds(
-                                                                    division,
-                                                                    machine.history(),
-                                                                    RegistryMark.read(
-                                                                            new WireReader(message.payload())))
-                                                            ? 1
-                                                            : 0)
-                                        });
-                                    default -> handle(message).thenApply(this::tell);
-                                };
+                                return step.with(writer);
                             } catch (IOException e) {
                                 return CompletableFuture.failedFuture(e);
                             }
@@ -106,8 +115,7 @@ final class Inbox {
                 yield CompletableFuture.completedFuture(vote(server, request));
             }
             case APPEND, URGENT_APPEND -> {
-                AppendEntriesRequestProto request =
-                        Logs.withCheckedCommit(AppendEntriesRequestProto.parseFrom(message.payload()));
+                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
                 grantedTrials.clear();
                 if (request.getEntriesCount() > 0) {
@@ -118,7 +126,7 @@ final class Inbox {
                                 machine.expect(entry.getStateMachineLogEntry().getLogData()));
                 int owed = message.kind() == Call.Raft.Kind.APPEND ? 2 * request.getEntriesCount() : 0;
                 long enough = machine.getLastAppliedTermIndex().getIndex() + owed;
-                yield server.appendEntriesAsync(request)
+                yield writer.append(request)
                         .thenCompose(reply -> request.getEntriesCount() == 0
                                 ? CompletableFuture.completedFuture(reply)
                                 : acknowledge(reply, request.getEntriesList().getLast(), enough));
@@ -126,7 +134,7 @@ final class Inbox {
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
-                yield CompletableFuture.completedFuture(machine.install(server, request));
+                yield CompletableFuture.completedFuture(writer.install(request));
             }
             case READ, COPY, HOLDS, COMMITTED -> throw new IOException("that is not Ratis's to answer");
         };

@@ -5,6 +5,7 @@ import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -25,15 +26,22 @@ public final class LogFetcher {
 
     private final RaftServer.Division division;
     private final RatisStateMachine machine;
+    private final Inbox inbox;
     private final RaftSender carrier;
     private final Peer fetchHandler;
     private final UUID session = UUID.randomUUID();
     private long next;
     private boolean begun;
 
-    LogFetcher(RaftServer.Division division, RatisStateMachine machine, RaftSender carrier, Peer fetchHandler) {
+    LogFetcher(
+            RaftServer.Division division,
+            RatisStateMachine machine,
+            Inbox inbox,
+            RaftSender carrier,
+            Peer fetchHandler) {
         this.division = division;
         this.machine = machine;
+        this.inbox = inbox;
         this.carrier = carrier;
         this.fetchHandler = fetchHandler;
         next = Logs.end(division).length();
@@ -63,12 +71,11 @@ public final class LogFetcher {
                     .setLeaderTerm(term)
                     .build());
         } else {
-            AppendEntriesReplyProto reply = Transport.await(division.getRaftServer()
-                    .appendEntriesAsync(piece.entries().toBuilder()
-                            .setServerRequest(header())
-                            .setLeaderTerm(term)
-                            .setInitializing(true)
-                            .build()));
+            AppendEntriesReplyProto reply = inbox.write(writer -> writer.append(piece.entries().toBuilder()
+                    .setServerRequest(header())
+                    .setLeaderTerm(term)
+                    .setInitializing(true)
+                    .build()));
             if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
                 throw new IOException("Ratis refused the entries");
             }
@@ -77,7 +84,8 @@ public final class LogFetcher {
     }
 
     private void install(InstallSnapshotRequestProto request) throws IOException {
-        InstallSnapshotReplyProto reply = machine.install(division.getRaftServer(), request);
+        InstallSnapshotReplyProto reply =
+                inbox.write(writer -> CompletableFuture.completedFuture(writer.install(request)));
         if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
             throw new IOException("Ratis refused the snapshot: " + reply.getResult());
         }

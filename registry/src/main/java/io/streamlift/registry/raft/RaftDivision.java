@@ -89,6 +89,7 @@ public final class RaftDivision implements AutoCloseable {
         founders = setup.founders();
         group = RaftGroupId.valueOf(setup.group());
         transport = new Transport(carrier, setup.floor(), kept);
+        machine.requireVotes(transport::hasVoteIn);
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
         Path current = RaftSetup.currentDirectory(setup.directory(), setup.group());
         OpenSegments.makeDurable(current);
@@ -144,7 +145,7 @@ public final class RaftDivision implements AutoCloseable {
 
     /** Only for a member that stands by. */
     public LogFetcher copierFrom(Peer fetchHandler) {
-        return new LogFetcher(division, machine, carrier, fetchHandler);
+        return new LogFetcher(division, machine, inbox, carrier, fetchHandler);
     }
 
     /**
@@ -169,7 +170,7 @@ public final class RaftDivision implements AutoCloseable {
             request.setPreviousLog(
                     TermIndex.valueOf(end.term(), end.length() - 1).toProto());
         }
-        AppendEntriesReplyProto reply = Transport.await(server.appendEntriesAsync(request.build()));
+        AppendEntriesReplyProto reply = inbox.write(writer -> writer.append(request.build()));
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
             throw new IOException("Ratis refused the new voters: " + reply.getResult());
         }
@@ -203,7 +204,7 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     public boolean isLeader() {
-        return isAlive() && division.getInfo().isLeaderReady() && !rounds.isOwnDiskStalled(division);
+        return isAlive() && division.getInfo().isLeaderReady() && !rounds.mustGiveWay(division);
     }
 
     /** Under an id that its log did not name at the start, Ratis gives no vote until a leader has treated it as a voter. */
@@ -234,6 +235,11 @@ public final class RaftDivision implements AutoCloseable {
     /** Rises several times a second while there is a leader with a majority, since it commits ticks. */
     public long appliedIndex() {
         return division.getInfo().getLastAppliedIndex();
+    }
+
+    /** How long this member has applied nothing, in this run of Ratis. */
+    public Duration idleTime() {
+        return machine.idleTime();
     }
 
     public List<Peer> voters() {
@@ -328,7 +334,9 @@ public final class RaftDivision implements AutoCloseable {
         Message message = Message.valueOf(UnsafeByteOperations.unsafeWrap(out.array(), 0, out.size()));
         machine.expect(message.getContent());
         return write(message).thenApply(reply -> {
-            List<RegistryReply> replies = ((RatisStateMachine.Replies) reply.getMessage()).replies();
+            if (!(reply.getMessage() instanceof RatisStateMachine.Replies(List<RegistryReply> replies))) {
+                throw new CompletionException(new IOException("this member is stopping"));
+            }
             check(replies.size() == command.requests().size(), "the command was applied here, and not skipped");
             return replies;
         });
@@ -351,6 +359,7 @@ public final class RaftDivision implements AutoCloseable {
     public void close() throws IOException {
         BoundedClose.within(CLOSE_LIMIT, "Ratis", () -> {
             inbox.close();
+            machine.stopApplying();
             stopServer();
             // If Ratis had begun to close by itself, it may not have let go of the directory yet.
             while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {

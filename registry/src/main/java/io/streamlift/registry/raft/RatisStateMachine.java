@@ -10,6 +10,7 @@ import io.streamlift.registry.wire.LogEnd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
@@ -26,6 +28,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -75,6 +79,10 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile @Nullable SnapshotChunkProto receiving;
     private volatile long transferTerm = NO_TRANSFER;
     private volatile boolean closed;
+    private volatile boolean stopping;
+    private volatile long appliedNanos = System.nanoTime();
+    private volatile LongPredicate hasVoteIn = _ -> false;
+    private volatile RaftServer.@Nullable Division division;
     private volatile @Nullable VotersFile voters;
     private volatile @Nullable AwaitToRun cacheEvictor;
 
@@ -170,6 +178,15 @@ final class RatisStateMachine extends BaseStateMachine {
         }
     }
 
+    /** Ratis applies all that is committed before it closes, which can take a starved member minutes. The next start replays it anyway. */
+    void stopApplying() {
+        stopping = true;
+    }
+
+    Duration idleTime() {
+        return Duration.ofNanos(System.nanoTime() - appliedNanos);
+    }
+
     CompletableFuture<Void> whenApplied(long index, long timeoutMillis) {
         if (index <= getLastAppliedTermIndex().getIndex()) {
             return CompletableFuture.completedFuture(null);
@@ -193,6 +210,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     protected boolean updateLastAppliedTermIndex(TermIndex applied) {
+        if (stopping) {
+            return false;
+        }
+        appliedNanos = System.nanoTime();
         boolean changed = super.updateLastAppliedTermIndex(applied);
         releaseReaders();
         return changed;
@@ -202,13 +223,14 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
         Path current = storage.getStorageDir().getCurrentDir().toPath();
-        RaftServer.Division division = server.getDivision(group);
+        RaftServer.Division own = server.getDivision(group);
+        division = own;
         RatisInternals.setMetadataFile(
                 storage,
                 new VoteFile(
                         current,
                         storage.getMetadataFile().getMetadata(),
-                        () -> Logs.end(division).term(),
+                        () -> Logs.end(own).term(),
                         onFailure));
         voters = new VotersFile(current);
         snapshots.init(storage);
@@ -222,6 +244,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        if (stopping) {
+            return CompletableFuture.completedFuture(Message.EMPTY);
+        }
         // Ratis names it so that the system's tools, which keep 15 characters, cannot tell it from its other threads.
         if (!Thread.currentThread().getName().equals(ReplicatedRegistry.APPLY_THREAD)) {
             Thread.currentThread().setName(ReplicatedRegistry.APPLY_THREAD);
@@ -283,6 +308,28 @@ final class RatisStateMachine extends BaseStateMachine {
         snapshots.adoptInstalled();
         load();
         releaseReaders();
+    }
+
+    /** Must come before Ratis starts. The test says whether another member has voted for this one in a term. */
+    void requireVotes(LongPredicate test) {
+        hasVoteIn = test;
+    }
+
+    /**
+     * Ratis takes office without the lock under which it counted the votes (RATIS-2761), and so perhaps in a later term, which another may
+     * win. This comes before its first entry.
+     */
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+        RaftServer.Division own = requireNonNull(division);
+        long term = own.getInfo().getCurrentTerm();
+        boolean mayLeadAlone = own.getRaftConf().getCurrentPeers().size() == 1
+                || own.getRaftConf().getPreviousPeers().size() == 1;
+        if (leader.equals(member.getPeerId()) && !mayLeadAlone && !hasVoteIn.test(term)) {
+            var failure = new IllegalStateException("nobody has voted for it in term " + term + ". Start it again");
+            onFailure.accept("this member must not lead", failure);
+            throw failure;
+        }
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Confirms that this member still leads, by answers to messages sent after the question. Ratis's own reads skip that
@@ -34,6 +35,7 @@ final class ReadIndexRounds {
 
     private final AtomicLong latest = new AtomicLong();
     private final SlowDiskDetector ownDisk = new SlowDiskDetector();
+    private final StuckLeaderDetector progress = new StuckLeaderDetector();
 
     long latest() {
         return latest.get();
@@ -59,8 +61,37 @@ final class ReadIndexRounds {
         return flushed.getOrDefault(follower, -1L);
     }
 
+    boolean mustGiveWay(RaftServer.Division division) {
+        return isOwnDiskStalled(division) || progress.isStuck(division.getInfo().getCurrentTerm());
+    }
+
+    /** See {@link StuckLeaderDetector#sawWork}. */
+    void sawWork() {
+        progress.sawWork();
+    }
+
+    /** Says true once in a term in which this leader gets nothing done. A sole voter has nobody to give way to. */
+    boolean turnsOutStuck(RaftServer.Division division, long term) {
+        RaftLog log = division.getRaftLog();
+        long flushIndex = log.getFlushIndex();
+        Collection<RaftPeer> voters = division.getRaftConf().getCurrentPeers();
+        if (voters.size() == 1 || flushIndex < log.getNextIndex() - 1) {
+            progress.sawWork();
+        }
+        long[] indexes = {
+            log.getLastCommittedIndex(),
+            division.getInfo().getLastAppliedIndex(),
+            voters.stream().mapToLong(voter -> flushedIndex(voter.getId())).sum()
+        };
+        return progress.look(term, indexes, System.nanoTime(), timeoutNanos(division));
+    }
+
+    private static long timeoutNanos(RaftServer.Division division) {
+        return division.properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
+    }
+
     /** Whether this leader's disk is so much worse than the others' that it should give way. */
-    synchronized boolean isOwnDiskStalled(RaftServer.Division division) {
+    private synchronized boolean isOwnDiskStalled(RaftServer.Division division) {
         long[] indexes = division.getRaftConf().getCurrentPeers().stream()
                 .mapToLong(voter -> flushedIndex(voter.getId()))
                 .sorted()
@@ -70,7 +101,7 @@ final class ReadIndexRounds {
                 division.getRaftLog().getFlushIndex(),
                 indexes.length == 0 ? -1 : indexes[(indexes.length - 1) / 2],
                 System.nanoTime(),
-                division.properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS));
+                timeoutNanos(division));
     }
 
     /** An index that covers all that was committed before the call. Fails unless this member leads. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -34,6 +35,8 @@ final class Transport implements RaftServerRpc {
     private final RaftSender carrier;
     private final VoteWatermarkFile kept;
     private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
+
+    private final AtomicLong lastTermWithVote = new AtomicLong(-1);
 
     private volatile VoteWatermark floor;
 
@@ -67,7 +70,17 @@ final class Transport implements RaftServerRpc {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         requireVoteAllowed(candidateLog(request), request);
         willTell(request.getCandidateTerm(), LogEnd.EMPTY);
-        return RequestVoteReplyProto.parseFrom(await(request.getServerRequest(), Call.Raft.Kind.VOTE, request));
+        RequestVoteReplyProto reply =
+                RequestVoteReplyProto.parseFrom(await(request.getServerRequest(), Call.Raft.Kind.VOTE, request));
+        if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+            lastTermWithVote.accumulateAndGet(request.getCandidateTerm(), Math::max);
+        }
+        return reply;
+    }
+
+    /** Whether another member has voted for this one in that term, which must be the present one. */
+    boolean hasVoteIn(long term) {
+        return lastTermWithVote.get() == term;
     }
 
     @Override

@@ -15,10 +15,22 @@ final class ElectionBackoff {
     private static final long LONGEST_TIMEOUT_MILLIS = 1_000;
     private static final long CALM_MILLIS = 300_000;
 
+    /** A member that has applied a command in every {@link #SMOOTH_GAP_MILLIS} for this long is short of nothing, and needs no longer calm. */
+    private static final long SMOOTH_MILLIS = 20_000;
+
+    private static final long SMOOTH_GAP_MILLIS = 1_000;
+
     private int slowness = 1;
     private long appliedIndex = -1;
+    private long appliedMillis;
     private long advancedMillis;
     private long changedMillis;
+    private long smoothSinceMillis;
+
+    /** Whether the timeouts had to be raised again soon after they were last lowered. */
+    private boolean relapsed;
+
+    private @Nullable Long loweredMillis;
     private long ledTerm = -1;
     private long ledSinceMillis;
 
@@ -37,7 +49,11 @@ final class ElectionBackoff {
 
     /** Says whether the log has stood still for long enough that it is worth asking who runs. */
     boolean observe(long index, long nowMillis) {
+        if (nowMillis - appliedMillis > SMOOTH_GAP_MILLIS) {
+            smoothSinceMillis = nowMillis;
+        }
         if (index > appliedIndex) {
+            appliedMillis = nowMillis;
             appliedIndex = index;
             advancedMillis = nowMillis;
             couldElectMillis = null;
@@ -45,7 +61,7 @@ final class ElectionBackoff {
         return nowMillis - advancedMillis > STALL_MILLIS / 3;
     }
 
-    /** A leader that lasts, and commits nothing, waits for a disk or a replay. Starting Ratis again would only add to that. */
+    /** A leader that lasts, and commits nothing, waits for a disk or a replay, or it would have stepped down. Starting Ratis again would only add to that. */
     void sawLeader(boolean known, long term, long nowMillis) {
         if (!known || term != ledTerm) {
             ledTerm = term;
@@ -70,13 +86,20 @@ final class ElectionBackoff {
             if (nowMillis - couldElectMillis > STALL_MILLIS * slowness) {
                 slowness = Math.min(MAX_SLOWNESS, 4 * slowness);
                 couldElectMillis = null;
+                relapsed = loweredMillis != null && nowMillis - loweredMillis < CALM_MILLIS;
             }
-        } else if (!leading && nowMillis - changedMillis > CALM_MILLIS && nowMillis - advancedMillis < STALL_MILLIS) {
+        } else if (!leading && slowness > 1 && isCalm(nowMillis)) {
             slowness = 1;
+            loweredMillis = nowMillis;
         }
         if (slowness != before) {
             changedMillis = nowMillis;
         }
         return slowness != before;
+    }
+
+    private boolean isCalm(long nowMillis) {
+        return (nowMillis - changedMillis > CALM_MILLIS && nowMillis - advancedMillis < STALL_MILLIS)
+                || (!relapsed && nowMillis - Math.max(smoothSinceMillis, changedMillis) > SMOOTH_MILLIS);
     }
 }

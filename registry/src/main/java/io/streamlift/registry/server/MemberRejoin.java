@@ -307,16 +307,21 @@ final class MemberRejoin implements Runnable {
     }
 
     private boolean adjustTimeouts(MemberState own, Member.Run run) {
-        patience.sawLeader(run.raft().knowsLeader(), own.term(), nowMillis());
-        if (patience.observe(run.raft().appliedIndex(), nowMillis())) {
+        if (hasStoodStill(run)) {
             long running = MemberStates.ofSameRegistry(own, memberRpc.probe(own, SLOW_PROBE_MILLIS)).stream()
                     .filter(MemberState::isRunning)
                     .count();
-            if (2 * running > own.voters().size()) {
+            // A paused member holds up the probe for seconds, in which a leader may have been elected.
+            if (hasStoodStill(run) && 2 * running > own.voters().size()) {
                 patience.sawMajority(nowMillis());
             }
         }
         return patience.adjust(run.raft().isLeader(), nowMillis());
+    }
+
+    private boolean hasStoodStill(Member.Run run) {
+        patience.sawLeader(run.raft().knowsLeader(), run.raft().term(), nowMillis());
+        return patience.observe(run.raft().appliedIndex(), nowMillis());
     }
 
     private static long nowMillis() {

@@ -17,6 +17,7 @@ import io.streamlift.registry.wire.Answer;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.RegistryTls;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,9 @@ public final class RegistryServer implements AutoCloseable {
     private static final long ASK_SECONDS = 3;
     private static final int NETWORK_THREADS = 2;
     private static final long CUT_OFF_POLL_NANOS = 10_000_000;
+
+    /** A leader commits several ticks a second, and an election takes less than this. */
+    private static final Duration LONGEST_IDLE = Duration.ofSeconds(5);
 
     private final MemberDirectory directory;
     private final Consumer<String> onFailure;
@@ -124,9 +128,15 @@ public final class RegistryServer implements AutoCloseable {
         return directory.path().toFile().getUsableSpace();
     }
 
-    /** Why the member does not vote yet, or empty once it does. */
+    /** Why the member does not vote yet, or stores nothing. Empty while it does both. Never waits. */
     public String obstacle() {
-        return admission.obstacle();
+        String obstacle = admission.obstacle();
+        Member.Run run = member.run();
+        Duration idle = run == null ? Duration.ZERO : run.raft().idleTime();
+        return obstacle.isEmpty() && idle.compareTo(LONGEST_IDLE) > 0
+                ? "it has stored nothing for " + idle.toSeconds()
+                        + " s. Check its disk, and whether the other members say the same"
+                : obstacle;
     }
 
     /**
@@ -175,7 +185,7 @@ public final class RegistryServer implements AutoCloseable {
 
     private void fail(String what, Throwable cause) {
         if (ended.compareAndSet(false, true)) {
-            String reason = what + ": " + cause.getMessage();
+            String reason = what + ": " + describe(cause);
             LOG.error(reason, cause);
             if (cause instanceof DamagedSnapshotException) {
                 markUnfit(cause.getMessage()
@@ -184,6 +194,18 @@ public final class RegistryServer implements AutoCloseable {
             // The callback may close this server or exit, and either can wait for the thread that failed.
             Thread.ofPlatform().name("registry-failure").start(() -> onFailure.accept(reason));
         }
+    }
+
+    /** Ratis wraps what the system has said, such as that the disk is full, in words of its own. */
+    private static String describe(Throwable failure) {
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        String message = String.valueOf(failure.getMessage());
+        return root.getMessage() == null || message.contains(root.getMessage())
+                ? message
+                : message + " (" + root.getMessage() + ")";
     }
 
     /** Its log may by now have other entries than its peers under the same terms, which Raft would never notice. */

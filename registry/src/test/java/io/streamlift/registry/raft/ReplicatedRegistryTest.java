@@ -13,7 +13,6 @@ import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +27,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +54,7 @@ class ReplicatedRegistryTest {
     private final AtomicInteger lostVoteRequests = new AtomicInteger();
     private final Set<String> mayNotStand = ConcurrentHashMap.newKeySet();
     private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
+    private final Set<String> losesBatches = ConcurrentHashMap.newKeySet();
     private final Set<String> cannotFlush = ConcurrentHashMap.newKeySet();
 
     @TempDir
@@ -81,7 +80,7 @@ class ReplicatedRegistryTest {
                 || (mayNotStand.contains(from) && message.kind() == Call.Raft.Kind.VOTE)) {
             return CompletableFuture.failedFuture(new IOException("cut off"));
         }
-        if (cannotFlush.contains(address) && carriesEntries(message)) {
+        if ((cannotFlush.contains(address) || losesBatches.contains(from)) && carriesEntries(message)) {
             return new CompletableFuture<>();
         }
         return member.raft().receive(message).whenComplete((_, failure) -> {
@@ -245,9 +244,7 @@ class ReplicatedRegistryTest {
     @Test
     void theEvictorOfTheLogsCacheEndsBeforeTheLogIsClosed() throws Exception {
         ReplicatedRegistry member = start(0, VoteWatermark.NONE);
-        Field field = RaftDivision.class.getDeclaredField("division");
-        field.setAccessible(true);
-        RaftLogBase log = (RaftLogBase) ((RaftServer.Division) field.get(member.raft())).getRaftLog();
+        RaftLogBase log = (RaftLogBase) RatisGuardsTest.divisionOf(member).getRaftLog();
         Thread evictor = Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().matches("a@1.*cacheEviction.*"))
                 .findAny()
@@ -259,6 +256,46 @@ class ReplicatedRegistryTest {
             assertThat(evictor.join(Duration.ofSeconds(20))).isTrue();
         }
         closed.join();
+    }
+
+    @Test
+    void aLeaderWhoseHeartbeatsArriveAndWhoseBatchesDoNotGivesWay() throws Exception {
+        startWithLeaderA();
+        RaftDivision b = requireNonNull(byAddress.get("b:1")).raft();
+        RaftDivision c = requireNonNull(byAddress.get("c:1")).raft();
+
+        losesBatches.add("a:1");
+        mayNotStand.clear();
+        mayNotStand.add("a:1");
+
+        await(() -> b.isLeader() || c.isLeader());
+    }
+
+    /** An election would need those disks too. */
+    @Test
+    void aLeaderWhoseFollowersAreStillFlushingStays() throws Exception {
+        CompletableFuture<Void> healed = new CompletableFuture<>();
+        CodeInjectionForTesting.put(LOG_WRITER, (member, _, _) -> {
+            if (!String.valueOf(member).equals(PEERS.getFirst().id())) {
+                healed.join();
+            }
+            return true;
+        });
+        try {
+            mayNotStand.addAll(List.of("b:1", "c:1"));
+            RaftDivision a = start(0, VoteWatermark.NONE).raft();
+            RaftDivision b = start(1, VoteWatermark.NONE).raft();
+            start(2, VoteWatermark.NONE);
+            await(() -> b.nextIndex() > 0);
+            long term = a.term();
+
+            Thread.sleep(16_000);
+
+            assertThat(a.term()).isEqualTo(term);
+        } finally {
+            healed.complete(null);
+            CodeInjectionForTesting.remove(LOG_WRITER);
+        }
     }
 
     @Test

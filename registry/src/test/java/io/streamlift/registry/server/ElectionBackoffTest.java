@@ -22,6 +22,27 @@ class ElectionBackoffTest {
     }
 
     @Test
+    void timeoutsShrinkSoonOnceCommandsFlowButNotAgainAfterARelapse() {
+        pass(60, false, true);
+        pass(25, true, true);
+        assertThat(patience.slowness()).isEqualTo(1);
+
+        pass(15, false, true);
+        pass(200, true, true);
+        assertThat(patience.slowness()).isEqualTo(4);
+    }
+
+    @Test
+    void timeoutsStayLongWhileCommandsComeInFits() {
+        pass(15, false, true);
+        for (int fit = 0; fit < 40; fit++) {
+            pass(4, true, true);
+            pass(1, false, true);
+        }
+        assertThat(patience.slowness()).isEqualTo(4);
+    }
+
+    @Test
     void anOutageOfTheMajorityDoesNotSlowTheElectionThatEndsIt() {
         pass(600, false, false);
         pass(3, false, true);

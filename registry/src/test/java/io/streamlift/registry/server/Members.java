@@ -68,10 +68,19 @@ final class Members implements AutoCloseable {
 
     /** With frequent snapshots, so that every test meets them. */
     Members(Path root, String... names) throws IOException {
-        this(root, settings -> settings.withSnapshotEntries(SNAPSHOT_ENTRIES), names);
+        this(root, true, names);
+    }
+
+    Members(Path root, boolean awaitsAll, String... names) throws IOException {
+        this(root, settings -> settings.withSnapshotEntries(SNAPSHOT_ENTRIES), awaitsAll, names);
     }
 
     Members(Path root, UnaryOperator<RegistrySettings> tuning, String... names) throws IOException {
+        this(root, tuning, true, names);
+    }
+
+    private Members(Path root, UnaryOperator<RegistrySettings> tuning, boolean awaitsAll, String... names)
+            throws IOException {
         this.tuning = tuning;
         this.root = root;
         founders = Arrays.stream(names).map(this::address).toList();
@@ -82,7 +91,9 @@ final class Members implements AutoCloseable {
         Booted booted = (Booted) ask(new NodeRequest.Boot(
                 UUID.randomUUID(), UUID.randomUUID(), null, "n", "z", "n:1", "", 0, 0, false, 0, false));
         node = new DiskWatermark(booted.node(), booted.boot(), 0);
-        awaitAllVoting();
+        if (awaitsAll) {
+            awaitAllVoting();
+        }
     }
 
     DiskWatermark node() {

@@ -15,7 +15,7 @@ public final class MemberMetrics {
         Exposition out = new Exposition();
         out.value(
                 PREFIX + "voting",
-                "Whether the member votes. GET /healthz says why not.",
+                "Whether the member votes and stores commands. GET /healthz says why not.",
                 member.obstacle().isEmpty() ? 1 : 0);
         out.value(PREFIX + "leader", "Whether the member leads the registry.", figures.leads() ? 1 : 0);
         out.value(PREFIX + "term", "The member's term of Raft. It rises with each election.", figures.term());

@@ -1,10 +1,10 @@
 package io.streamlift.local;
 
-import io.streamlift.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
@@ -40,7 +40,8 @@ public final class FileTrees {
     static void replace(Path file, String text) {
         try {
             Files.createDirectories(file.resolveSibling(""));
-            DurableFiles.replace(file, text);
+            Path partial = Files.writeString(file.resolveSibling(file.getFileName() + ".partial"), text);
+            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
