@@ -3,8 +3,8 @@ package io.streamlift.backup;
 import static io.streamlift.client.BlockingClient.await;
 
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;

@@ -1,8 +1,8 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.table.InternalFactorTable;
 import io.streamlift.registry.table.NameRange;

@@ -1,8 +1,8 @@
 package io.streamlift.registry.state;
 
-import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;

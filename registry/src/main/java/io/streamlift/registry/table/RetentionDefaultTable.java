@@ -1,7 +1,7 @@
 package io.streamlift.registry.table;
 
-import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.registry.RetentionDefault;
 import io.streamlift.protocol.registry.RetentionRollout;
 import io.streamlift.protocol.stream.StreamName;

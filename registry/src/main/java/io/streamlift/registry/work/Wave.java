@@ -1,10 +1,10 @@
 package io.streamlift.registry.work;
 
-import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.registry.WaveStatus.Kind;
 import io.streamlift.protocol.registry.WaveStatus.State;

@@ -113,7 +113,7 @@ class CheckedTailTest {
         for (int id = 1; id <= tails; id++) {
             connection.accept(
                     List.of(new Request.Subscribe(id, stream.name(), 0, true, 1, 1 << 10, false, false, null, 0, 7)));
-            cluster.runFor(ofMillis(5));
+            cluster.runFor(ofMillis(id % 200 == 0 ? 50 : 0));
         }
         cluster.runFor(ofSeconds(2));
 
