@@ -114,6 +114,8 @@ public final class Authenticator {
         return registry.apply(request).thenApply(reply -> {
             if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
                 tokens.heardOf(pulse.tokensVersion(), askedMillis);
+            } else if (reply instanceof RegistryReply.Time time) {
+                tokens.heardTime(time.wallMillis());
             }
             return reply;
         });

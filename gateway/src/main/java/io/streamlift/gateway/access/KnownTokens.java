@@ -49,11 +49,7 @@ final class KnownTokens {
     private record Entry(TokenInfo token, Caller caller) {}
 
     /** {@code byId} is without those that are revoked or had expired when it was made. */
-    private record Table(long version, Map<Long, Entry> byId, List<TokenInfo> all) {
-        boolean isCurrentAt(long wallMillis) {
-            return all.stream().allMatch(token -> isValid(token, wallMillis) == byId.containsKey(token.id()));
-        }
-    }
+    private record Table(long version, Map<Long, Entry> byId, List<TokenInfo> all) {}
 
     private final Function<RegistryRequest, CompletableFuture<RegistryReply>> registry;
     private volatile Table table = new Table(0, Map.of(), List.of());
@@ -85,6 +81,7 @@ final class KnownTokens {
     private final LongSupplier nanoTime;
     private final LongSupplier wallMillis;
     private final long patienceMillis;
+    private final TokenExpiry expiry;
 
     /** When this process was last seen to run, once it is being watched. */
     private volatile @Nullable Long awakeNanos;
@@ -109,6 +106,7 @@ final class KnownTokens {
         this.nanoTime = nanoTime;
         this.wallMillis = wallMillis;
         this.registry = registry;
+        expiry = new TokenExpiry(nanoTime, wallMillis);
         heardMillis = nowMillis();
         lease = new TokenLease(heardMillis);
     }
@@ -154,7 +152,7 @@ final class KnownTokens {
         markAwake();
         see(self, members);
         reviewLease();
-        if (!table.isCurrentAt(wallMillis.getAsLong())) {
+        if (table.all().stream().anyMatch(token -> isValid(token) != table.byId().containsKey(token.id()))) {
             install(table.version(), table.all());
         }
     }
@@ -187,6 +185,11 @@ final class KnownTokens {
         } else {
             confirmByRegistry(askedMillis);
         }
+    }
+
+    /** Takes the registry's time of day from one of its answers. */
+    void heardTime(long timeOfDayMillis) {
+        expiry.heardFromRegistry(timeOfDayMillis);
     }
 
     /** Asks the registry unless the table has that version already. Completes with false if there was no answer in time. */
@@ -284,10 +287,9 @@ final class KnownTokens {
     private Caller lookUp(Token token, boolean current) {
         Table known = table;
         Entry entry = known.byId().get(token.id());
-        long timeOfDay = wallMillis.getAsLong();
         if (entry != null
                 && token.secret().matches(entry.token().digest())
-                && !entry.token().hasExpiredAt(timeOfDay)) {
+                && !expiry.hasExpired(entry.token())) {
             if (!isLeased() && !isLeasedAfterAll()) {
                 throw Denial.unleased();
             }
@@ -295,7 +297,7 @@ final class KnownTokens {
         }
         for (TokenInfo other : known.all()) {
             if (other.id() == token.id()
-                    && other.hasExpiredAt(timeOfDay)
+                    && expiry.hasExpired(other)
                     && token.secret().matches(other.digest())) {
                 throw new Denial(
                         Denial.Kind.UNIDENTIFIED,
@@ -326,11 +328,24 @@ final class KnownTokens {
         }
         long held = table.version();
         long askedMillis = nowMillis();
-        var _ = registry.apply(new AdminRequest.ListTokens(held)).thenAccept(reply -> {
+        var _ = registry.apply(new AdminRequest.ListTokens(held)).thenCompose(this::withTime).thenAccept(reply -> {
             if (reply instanceof RegistryReply.Tokens tokens) {
                 takeFromRegistry(askedMillis, tokens);
             }
             answered.complete(reply instanceof RegistryReply.Tokens);
+        });
+    }
+
+    /** A node that has just started may get the table before the answer to its first report of its clock. */
+    private CompletableFuture<RegistryReply> withTime(RegistryReply reply) {
+        if (!(reply instanceof RegistryReply.Tokens tokens && expiry.lacksRegistryTimeFor(tokens.tokens()))) {
+            return CompletableFuture.completedFuture(reply);
+        }
+        return registry.apply(new AdminRequest.GetBackupFacts(List.of())).thenApply(answer -> {
+            if (answer instanceof RegistryReply.BackupFacts facts) {
+                heardTime(facts.wallMillis());
+            }
+            return reply;
         });
     }
 
@@ -347,11 +362,11 @@ final class KnownTokens {
 
     /** A token that seemed to have expired only while the clock was wrong gets a new caller. */
     private void install(long version, List<TokenInfo> all) {
-        long timeOfDay = wallMillis.getAsLong();
+        expiry.see(all);
         Map<Long, Entry> left = new HashMap<>(table.byId());
         Map<Long, Entry> byId = new HashMap<>();
         for (TokenInfo token : all) {
-            if (isValid(token, timeOfDay)) {
+            if (isValid(token)) {
                 Entry kept = left.remove(token.id());
                 String name = "token " + token.id() + " (" + token.name() + ")";
                 Entry entry = kept != null ? kept : new Entry(token, new Caller(token.id(), name, token.grants()));
@@ -362,7 +377,7 @@ final class KnownTokens {
         revocations.addAndGet(left.size());
         table = new Table(version, byId, all);
         for (Entry ended : left.values()) {
-            if (ended.token().hasExpiredAt(timeOfDay)) {
+            if (expiry.hasExpired(ended.token())) {
                 ended.caller().expire();
             } else {
                 ended.caller().revoke();
@@ -370,7 +385,7 @@ final class KnownTokens {
         }
     }
 
-    private static boolean isValid(TokenInfo token, long wallMillis) {
-        return !token.revoked() && !token.hasExpiredAt(wallMillis);
+    private boolean isValid(TokenInfo token) {
+        return !token.revoked() && !expiry.hasExpired(token);
     }
 }

@@ -192,6 +192,79 @@ class KnownTokensTest {
                 .isEqualTo(Denial.Kind.UNSURE);
     }
 
+    @Test
+    void aNodeThatStartsWithASlowClockGoesByTheRegistrysTime() throws Exception {
+        CompletableFuture<Caller> caller = tokens.identify(token);
+        asked.take().complete(new RegistryReply.Tokens(1, List.of(info.expiringAt(3_600_000))));
+        asked.take().complete(new RegistryReply.BackupFacts(List.of(), 3_600_001));
+
+        assertThat(kindOf(caller)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+    }
+
+    @Test
+    void aTokenExpiresOnTimeThoughEveryClockStepsBack() throws Exception {
+        Caller caller = learnExpiring(20_000);
+        wallMillis.set(-3_600_000);
+        tokens.heardTime(-3_600_000);
+
+        pass(19_900);
+        assertThat(caller.hasLostAccess()).isFalse();
+        pass(100);
+        assertThat(caller.hasLostAccess()).isTrue();
+    }
+
+    @Test
+    void aTokenThatHadExpiredAtANodesStartStaysSoThoughEveryClockStepsBack() throws Exception {
+        wallMillis.set(30_000);
+        tokens.heardTime(30_000);
+        CompletableFuture<Caller> first = tokens.identify(token);
+        asked.take().complete(new RegistryReply.Tokens(1, List.of(info.expiringAt(20_000))));
+        assertThat(kindOf(first)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+
+        wallMillis.set(0);
+        tokens.heardTime(0);
+        pass(100);
+
+        assertThat(kindOf(tokens.identify(token))).isEqualTo(Denial.Kind.UNIDENTIFIED);
+    }
+
+    @Test
+    void aRegistryWhoseClockJumpsAheadEndsNoToken() throws Exception {
+        Caller caller = learnExpiring(20_000);
+        tokens.heardTime(3_600_000);
+        pass(100);
+
+        assertThat(caller.hasLostAccess()).isFalse();
+    }
+
+    @Test
+    void aTokenIsBackOnceAClockThatWasAheadIsRight() throws Exception {
+        tokens.heardTime(3_600_000);
+        CompletableFuture<Caller> first = tokens.identify(token);
+        asked.take().complete(new RegistryReply.Tokens(1, List.of(info.expiringAt(20_000))));
+        assertThat(kindOf(first)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+
+        tokens.heardTime(0);
+        pass(100);
+
+        assertThat(tokens.identify(token).join().hasLostAccess()).isFalse();
+    }
+
+    private Caller learnExpiring(long expiresMillis) throws InterruptedException {
+        tokens.heardTime(0);
+        CompletableFuture<Caller> caller = tokens.identify(token);
+        asked.take().complete(new RegistryReply.Tokens(1, List.of(info.expiringAt(expiresMillis))));
+        return caller.join();
+    }
+
+    private void pass(long millis) {
+        for (long left = millis; left > 0; left -= 100) {
+            nanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(100));
+            wallMillis.addAndGet(100);
+            tick();
+        }
+    }
+
     private void tick() {
         tokens.tick(1, new LeaseVoters(3, List.of(1, 2, 3)));
     }
