@@ -9,6 +9,9 @@ import java.util.function.LongSupplier;
 /**
  * What one token uses of this node, over all three APIs, and what it may use. A request is charged once, by the port that it enters and
  * before anything is done for it. Pages and deliveries are charged as they leave. Any thread may use this.
+ *
+ * <p>A tail that is behind takes each byte as soon as the limit allows it, and a request would never find one. So while tails keep the token in
+ * debt, requests may still use half of its limit, and the tails pause for as much longer.
  */
 public final class Quota {
     private final String name;
@@ -21,6 +24,10 @@ public final class Quota {
 
     private volatile TokenBucket requests;
     private volatile TokenBucket bytes;
+
+    /** Half the limit of bytes, charged only for requests and their pages. It is never deeper in debt than {@link #bytes}. */
+    private volatile TokenBucket besideTails;
+
     private volatile int weight = TokenLimits.NONE.weight();
 
     // Set by Shares.
@@ -38,6 +45,7 @@ public final class Quota {
         this.nanoTime = nanoTime;
         requests = new TokenBucket(TokenLimits.UNLIMITED, nowNanos());
         bytes = requests;
+        besideTails = requests;
     }
 
     /**
@@ -71,7 +79,7 @@ public final class Quota {
         requestsAdmitted.increment();
     }
 
-    /** Charges bytes that have been sent to the token. */
+    /** Charges bytes that have been sent to one of the token's tails. */
     public void sent(long sentBytes) {
         if (metered) {
             bytesMoved.add(sentBytes);
@@ -79,6 +87,26 @@ public final class Quota {
                 bytes.take(sentBytes, nowNanos());
             }
         }
+    }
+
+    /** Charges the answer to a read. */
+    void pageSent(long pageBytes) {
+        if (metered) {
+            bytesMoved.add(pageBytes);
+            if (bytes.isLimited()) {
+                takeForRequest(pageBytes, nowNanos());
+            }
+        }
+    }
+
+    /** For how long a request must wait for bytes, or 0. It does not wait for those that it has been charged itself. */
+    long waitNanos(long chargedBytes) {
+        TokenBucket all = bytes;
+        if (!all.isLimited()) {
+            return 0;
+        }
+        long nowNanos = nowNanos();
+        return Math.min(all.emptyNanosWithout(chargedBytes, nowNanos), besideTails.emptyNanosWithout(chargedBytes, nowNanos));
     }
 
     /** For how long the token's tails must pause, or 0. */
@@ -113,6 +141,7 @@ public final class Quota {
             requests = new TokenBucket(limits.requestsPerSecond(), nowNanos());
         }
         if (limits.bytesPerSecond() != bytes.perSecond) {
+            besideTails = new TokenBucket(Math.ceilDiv(limits.bytesPerSecond(), 2), nowNanos());
             bytes = new TokenBucket(limits.bytesPerSecond(), nowNanos());
         }
         weight = limits.weight();
@@ -140,9 +169,9 @@ public final class Quota {
 
     /** For a request that has not had its turn in time. */
     Denial refuseWaiting() {
-        long pauseNanos = pauseNanos();
-        if (pauseNanos > 0) {
-            return refuse(bytes, "bytes", pauseNanos);
+        long waitNanos = waitNanos(0);
+        if (waitNanos > 0) {
+            return refuse(bytes, "bytes", waitNanos);
         }
         requestsRefused.increment();
         return Denial.refused("too many large requests of " + name + " are waiting for their turn");
@@ -151,7 +180,7 @@ public final class Quota {
     private synchronized void takeFromBuckets(long carriedBytes) {
         long nowNanos = nowNanos();
         long noRequestsNanos = requests.emptyNanos(nowNanos);
-        long noBytesNanos = bytes.emptyNanos(nowNanos);
+        long noBytesNanos = waitNanos(0);
         if (noRequestsNanos > noBytesNanos) {
             throw refuse(requests, "requests", noRequestsNanos);
         }
@@ -159,7 +188,13 @@ public final class Quota {
             throw refuse(bytes, "bytes", noBytesNanos);
         }
         requests.take(1, nowNanos);
-        bytes.take(carriedBytes, nowNanos);
+        takeForRequest(carriedBytes, nowNanos);
+    }
+
+    private void takeForRequest(long amount, long nowNanos) {
+        bytes.take(amount, nowNanos);
+        besideTails.take(amount, nowNanos);
+        besideTails.fillNoLaterThan(bytes);
     }
 
     private synchronized void takeOneRequest() {

@@ -25,10 +25,25 @@ final class TokenBucket {
         return Math.max(0, fullNanos - nowNanos - BURST_NANOS + 1);
     }
 
+    /** The same, had that amount not been taken. */
+    long emptyNanosWithout(long amount, long nowNanos) {
+        return isLimited() ? Math.max(0, emptyNanos(nowNanos) - costNanos(amount)) : 0;
+    }
+
     synchronized void take(long amount, long nowNanos) {
         if (isLimited()) {
-            long costNanos = (long) Math.ceil((double) amount * BURST_NANOS / perSecond);
-            fullNanos = nowNanos + Math.max(0, fullNanos - nowNanos) + costNanos;
+            fullNanos = nowNanos + Math.max(0, fullNanos - nowNanos) + costNanos(amount);
         }
+    }
+
+    synchronized void fillNoLaterThan(TokenBucket other) {
+        long otherFullNanos = other.fullNanos;
+        if (fullNanos - otherFullNanos > 0) {
+            fullNanos = otherFullNanos;
+        }
+    }
+
+    private long costNanos(long amount) {
+        return (long) Math.ceil((double) amount * BURST_NANOS / perSecond);
     }
 }

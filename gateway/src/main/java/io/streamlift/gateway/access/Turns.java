@@ -3,6 +3,7 @@ package io.streamlift.gateway.access;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -31,7 +32,7 @@ public final class Turns {
     private static final int PAGES_REMEMBERED = 8;
 
     private final Quota quota;
-    private final Turn free = new Turn(0);
+    private final Turn free = new Turn(0, 0);
     private final CompletableFuture<Turn> atOnce = CompletableFuture.completedFuture(free);
     private final Queue<Waiter> waiting = new ArrayDeque<>(0);
     private final SequencedSet<Turn> running = new LinkedHashSet<>(0);
@@ -49,10 +50,15 @@ public final class Turns {
     /** One request's room. Ending it twice does no harm. */
     public final class Turn {
         private final long bytes;
+
+        /** The part of the token's debt that this request does not wait for. */
+        private final long chargedBytes;
+
         private long begunNanos;
 
-        private Turn(long bytes) {
+        private Turn(long bytes, long chargedBytes) {
             this.bytes = bytes;
+            this.chargedBytes = chargedBytes;
         }
 
         /** Whether it takes no room, and so need not be ended. */
@@ -73,19 +79,33 @@ public final class Turns {
         this.quota = quota;
     }
 
-    /** The same as {@link #take}, for a read of up to so many events. Its size is judged by the token's last pages. */
+    /**
+     * For a read of up to so many events. Its size is judged by the token's last pages. It is complete on return if the read need not wait.
+     * Otherwise it completes on the thread, or fails with {@link Denial} when it is due.
+     */
     public CompletableFuture<Turn> takeForRead(int limit, long dueNanos, Executor thread) {
-        return take(Math.min(pageBytes, limit * eventBytes), dueNanos, thread);
+        return takeForRead(limit, 0, dueNanos, thread);
     }
 
-    /** Is complete on return if the request need not wait. Otherwise it completes on the thread, or fails with {@link Denial} when it is due. */
-    public CompletableFuture<Turn> take(long bytes, long dueNanos, Executor thread) {
-        return bytes < LARGE_BYTES || roomBytes == ALL_ROOM ? atOnce : enqueue(new Turn(bytes), dueNanos, thread);
+    /** The same, for a read whose request carried so many bytes. */
+    public CompletableFuture<Turn> takeForRead(int limit, long carriedBytes, long dueNanos, Executor thread) {
+        return take(Math.min(pageBytes, limit * eventBytes), carriedBytes, dueNanos, thread);
+    }
+
+    /** The same, for a body that has been admitted. That is paid for, so it waits only for room, and for no debt. */
+    public CompletableFuture<Turn> takeForBody(long bytes, long dueNanos, Executor thread) {
+        return take(bytes, Long.MAX_VALUE, dueNanos, thread);
+    }
+
+    CompletableFuture<Turn> take(long bytes, long chargedBytes, long dueNanos, Executor thread) {
+        return bytes < LARGE_BYTES || roomBytes == ALL_ROOM
+                ? atOnce
+                : enqueue(new Turn(bytes, chargedBytes), dueNanos, thread);
     }
 
     /** Charges a page that is being sent to the token. It must come before the end of the read's turn. */
     public void pageSent(int events, long bytes) {
-        quota.sent(bytes);
+        quota.pageSent(bytes);
         // A page of unusual size moves the estimate only a little, so that a token's small reads stay clear of the
         // queue.
         long lastBytes = pageBytes;
@@ -136,7 +156,7 @@ public final class Turns {
         if (closed || waiting.size() == MAX_WAITING) {
             return CompletableFuture.failedFuture(quota.refuseWaiting());
         }
-        if (waiting.isEmpty() && start(turn)) {
+        if ((waiting.isEmpty() || isInDebt(waiting.element().turn)) && !isInDebt(turn) && start(turn)) {
             return CompletableFuture.completedFuture(turn);
         }
         Waiter waiter = new Waiter(turn, dueNanos, thread, new CompletableFuture<>());
@@ -151,16 +171,27 @@ public final class Turns {
         }
     }
 
+    /** In their order, but one that waits for the debt holds up no other. */
     private void startWaiting() {
-        while (!waiting.isEmpty() && start(waiting.element().turn)) {
-            Waiter next = waiting.remove();
-            next.thread.execute(() -> next.granted.complete(next.turn));
+        for (Iterator<Waiter> each = waiting.iterator(); each.hasNext(); ) {
+            Waiter next = each.next();
+            if (!isInDebt(next.turn)) {
+                if (!start(next.turn)) {
+                    return;
+                }
+                each.remove();
+                next.thread.execute(() -> next.granted.complete(next.turn));
+            }
         }
+    }
+
+    private boolean isInDebt(Turn turn) {
+        return quota.waitNanos(turn.chargedBytes) > 0;
     }
 
     /** A request that is larger than all the room runs alone. */
     private boolean start(Turn turn) {
-        if (quota.pauseNanos() > 0 || (!running.isEmpty() && runningBytes + turn.bytes > roomBytes)) {
+        if (!running.isEmpty() && runningBytes + turn.bytes > roomBytes) {
             return false;
         }
         turn.begunNanos = quota.nowNanos();

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens' limits and shares, on a clock of the test's own. */
 class QuotaTest {
@@ -50,7 +51,7 @@ class QuotaTest {
                 boolean isRead = random.nextBoolean();
                 try {
                     quota.admit(isRead ? 0 : size);
-                    quota.sent(isRead ? size : 0);
+                    quota.pageSent(isRead ? size : 0);
                     requests++;
                     bytes += size;
                 } catch (Denial over) {
@@ -151,6 +152,56 @@ class QuotaTest {
     }
 
     @Test
+    void noRequestWaitsBehindItsOwnDebt() {
+        Quota quota = token(new TokenLimits(0, 100_000, 1));
+        run(100);
+        quota.admit(400_000);
+        CompletableFuture<Turns.Turn> otherRead = take(quota, ROOM_BYTES);
+
+        var body = quota.turns().takeForBody(400_000, (millis + 1_000) * MILLI, tasks::add);
+        assertThat(body).isCompleted();
+        var itsRead = quota.turns().takeForRead(1_000, 400_000, (millis + 1_000) * MILLI, tasks::add);
+        body.join().end();
+        run(1);
+
+        assertThat(itsRead).isCompleted();
+        assertThat(otherRead).isNotDone();
+        assertThatThrownBy(() -> quota.admit(1)).hasMessageContaining("over its limit");
+    }
+
+    /** The tails take a whole window whenever they may. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 30_000, 500_000})
+    void tailsThatAreBehindAndRequestsBothGoOnWithinTheLimit(int postBytes) {
+        int rate = 100_000;
+        int windowBytes = 1 << 20;
+        int seconds = 600;
+        Quota quota = token(new TokenLimits(0, rate, 1));
+        long delivered = 0;
+        long posted = 0;
+
+        for (int passed = 0; passed < seconds * 1_000; passed++) {
+            if (quota.pauseNanos() == 0) {
+                quota.sent(windowBytes);
+                delivered += windowBytes;
+            }
+            try {
+                if (passed % 1_000 == 500) {
+                    quota.admit(postBytes);
+                    posted += postBytes;
+                }
+            } catch (Denial over) {
+                assertThat(postBytes).isGreaterThan(rate / 2);
+            }
+            run(1);
+        }
+
+        assertThat(posted).isGreaterThanOrEqualTo(Math.min(postBytes, rate * 2L / 5) * seconds);
+        assertThat(delivered).isGreaterThan(rate * seconds / 4);
+        assertThat(posted + delivered).isLessThanOrEqualTo(rate * (seconds + 1L) + windowBytes + 2L * postBytes);
+    }
+
+    @Test
     void moreConnectionsWinNoMoreOfAWindowThatHasBeenCut() {
         Quota crowd = token(TokenLimits.NONE);
         Quota single = token(new TokenLimits(0, 0, 3));
@@ -171,7 +222,7 @@ class QuotaTest {
     }
 
     private CompletableFuture<Turns.Turn> take(Quota quota, int bytes) {
-        return quota.turns().take(bytes, (millis + 1_000) * MILLI, tasks::add);
+        return quota.turns().take(bytes, 0, (millis + 1_000) * MILLI, tasks::add);
     }
 
     private List<CompletableFuture<Turns.Turn>> takeMany(Quota quota, int bytes) {

@@ -60,7 +60,7 @@ record HeadsRoute(StreamliftClient client, ApiRequest request, Caller caller) {
     private CompletableFuture<Reply> withLastEvents(List<String> streams, List<String> readable, Budget.Share memory) {
         Turns turns = caller.quota().turns();
         long dueNanos = request.requester().arrivedNanos() + PATIENCE_FOR_A_TURN.toNanos();
-        return turns.takeForRead(readable.size(), dueNanos, request.thread())
+        return turns.takeForRead(readable.size(), request.body().length, dueNanos, request.thread())
                 .thenCompose(turn -> NodeCalls.headsWithLastEvents(
                                 timely().withMaxReadBytes(Gathering.MAX_BYTES), readable, memory)
                         .<Reply>thenCompose(heads -> CompletableFuture.supplyAsync(

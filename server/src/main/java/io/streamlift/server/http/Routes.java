@@ -189,7 +189,7 @@ final class Routes {
             quota.admit(bytes);
             // A body needs its turn only while it is being parsed.
             return quota.turns()
-                    .take(bytes, request.requester().arrivedNanos() + BODY_PATIENCE_NANOS, request.thread())
+                    .takeForBody(bytes, request.requester().arrivedNanos() + BODY_PATIENCE_NANOS, request.thread())
                     .thenComposeAsync(
                             turn -> {
                                 try {
