@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { MAX_ITEM_CHARACTERS } from "./batches.js";
 import { Calls } from "./calls.js";
 import { checkpointOf } from "./checkpoints.js";
@@ -153,8 +154,10 @@ export class Streamlift {
     requireWhole(positions.length, "the number of positions", 1, 10_000);
     for (const position of positions) requireWhole(position, "a position");
     const [path, body] = [`${pathOf(stream)}/erase`, JSON.stringify({ positions })];
+    // A header, since a node of 0.4.0 would refuse an unknown field of the body.
+    const headers = { "idempotency-key": randomUUID() };
     const answer = await this.#change(
-      { method: "POST", path, body, answerHas: "position", patienceMillis: PATIENCE_MILLIS },
+      { method: "POST", path, body, headers, answerHas: "position", patienceMillis: PATIENCE_MILLIS },
       options,
     );
     return (answer as { position: number }).position;

@@ -196,3 +196,17 @@ test("the retries of a stream that is down leave room for other calls", async ()
   client.close();
   await Promise.all(down);
 });
+
+test("the attempts at one erasure share a key, and another erasure has its own", async () => {
+  const keys: unknown[] = [];
+  const node = await fakeNode((response, _, request) => {
+    const isLost = keys.push(request.headers["idempotency-key"]) === 1;
+    return isLost ? response.destroy() : json(200, { position: 9 })(response);
+  });
+  const client = new Streamlift({ nodes: [node] });
+  await client.erase("s", [0]);
+  await client.erase("s", [0]);
+  assert.equal(keys.length, 3);
+  assert.equal(keys[1], keys[0]);
+  assert.notEqual(keys[2], keys[0]);
+});

@@ -141,6 +141,8 @@ paths:
       description: >-
         Needs the erase right. It appends an event of the type $erased, which lists the positions. If one of them is not
         committed, the answer is 400 and nothing is erased. After any other error it may be sent again.
+      parameters:
+        - { name: Idempotency-Key, in: header, description: A random text that all attempts at this erasure share. A retry then adds no second event., schema: { type: string } }
       requestBody:
         required: true
         content:

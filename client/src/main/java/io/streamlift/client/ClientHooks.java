@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -55,6 +56,11 @@ public final class ClientHooks {
     public static CompletableFuture<List<HeadWithEvent>> headsWithLastEvents(
             StreamliftClient client, List<String> streams, Predicate<StoredEvent> takesRoom) {
         return client.headsWithLastEvents(streams, takesRoom);
+    }
+
+    /** As the client's own method, but the erasure's event has that id, by which a retry is recognised. */
+    public static CompletableFuture<Long> erase(StreamliftClient client, String stream, List<Long> positions, UUID id) {
+        return client.erase(stream, positions, id);
     }
 
     /** Runs the task on the first I/O thread, in order with other such tasks. It must not block. */

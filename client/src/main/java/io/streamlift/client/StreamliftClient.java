@@ -248,11 +248,14 @@ public final class StreamliftClient implements AutoCloseable {
      * @return the position of the event that it adds to the stream, which tells subscribers. See {@link StoredEvent#erases}
      */
     public CompletableFuture<Long> erase(String stream, Collection<Long> positions) {
+        return erase(stream, positions, UUID.randomUUID());
+    }
+
+    CompletableFuture<Long> erase(String stream, Collection<Long> positions, UUID id) {
         EventBlock erasure;
         try {
-            erasure = EventBlock.erasing(Erasure.of(
-                    UUID.randomUUID(),
-                    positions.stream().mapToLong(Long::longValue).toArray()));
+            erasure = EventBlock.erasing(
+                    Erasure.of(id, positions.stream().mapToLong(Long::longValue).toArray()));
         } catch (IllegalArgumentException e) {
             return CompletableFuture.failedFuture(
                     new StreamliftException(ErrorCode.INVALID, String.valueOf(e.getMessage())));

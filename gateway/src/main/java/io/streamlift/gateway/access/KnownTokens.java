@@ -152,7 +152,8 @@ final class KnownTokens {
         markAwake();
         see(self, members);
         reviewLease();
-        if (table.all().stream().anyMatch(token -> isValid(token) != table.byId().containsKey(token.id()))) {
+        if (table.all().stream()
+                .anyMatch(token -> isValid(token) != table.byId().containsKey(token.id()))) {
             install(table.version(), table.all());
         }
     }
@@ -287,9 +288,7 @@ final class KnownTokens {
     private Caller lookUp(Token token, boolean current) {
         Table known = table;
         Entry entry = known.byId().get(token.id());
-        if (entry != null
-                && token.secret().matches(entry.token().digest())
-                && !expiry.hasExpired(entry.token())) {
+        if (entry != null && token.secret().matches(entry.token().digest()) && !expiry.hasExpired(entry.token())) {
             if (!isLeased() && !isLeasedAfterAll()) {
                 throw Denial.unleased();
             }
@@ -328,12 +327,14 @@ final class KnownTokens {
         }
         long held = table.version();
         long askedMillis = nowMillis();
-        var _ = registry.apply(new AdminRequest.ListTokens(held)).thenCompose(this::withTime).thenAccept(reply -> {
-            if (reply instanceof RegistryReply.Tokens tokens) {
-                takeFromRegistry(askedMillis, tokens);
-            }
-            answered.complete(reply instanceof RegistryReply.Tokens);
-        });
+        var _ = registry.apply(new AdminRequest.ListTokens(held))
+                .thenCompose(this::withTime)
+                .thenAccept(reply -> {
+                    if (reply instanceof RegistryReply.Tokens tokens) {
+                        takeFromRegistry(askedMillis, tokens);
+                    }
+                    answered.complete(reply instanceof RegistryReply.Tokens);
+                });
     }
 
     /** A node that has just started may get the table before the answer to its first report of its clock. */

@@ -106,7 +106,8 @@ public final class Quota {
             return 0;
         }
         long nowNanos = nowNanos();
-        return Math.min(all.emptyNanosWithout(chargedBytes, nowNanos), besideTails.emptyNanosWithout(chargedBytes, nowNanos));
+        return Math.min(
+                all.emptyNanosWithout(chargedBytes, nowNanos), besideTails.emptyNanosWithout(chargedBytes, nowNanos));
     }
 
     /** For how long the token's tails must pause, or 0. */

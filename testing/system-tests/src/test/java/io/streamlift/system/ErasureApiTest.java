@@ -77,6 +77,28 @@ class ErasureApiTest {
     }
 
     @Test
+    void attemptsThatShareAKeyAreRecordedOnce() {
+        append("keyed/1", "secret", "other");
+
+        assertThat(List.of(erase("a", 0), erase("a", 0), erase("b", 0), erase("a", 1)))
+                .containsExactly(2L, 2L, 3L, 4L);
+        assertThat(shown("keyed/1")).containsExactly("erased", "erased", "erases [0]", "erases [0]", "erases [1]");
+
+        append("keyed/1", "later");
+        secured.cluster.client.retention("keyed/1").truncateBefore(5).join();
+        assertThat(erase("a", 0)).isIn(2L, 6L);
+    }
+
+    private long erase(String key, long position) {
+        HttpResponse<String> answer =
+                secured.send(secured.request("POST /v1/streams/keyed%2F1/erase {\"positions\": [" + position + "]}")
+                        .header("authorization", "Bearer " + admin.text())
+                        .header("idempotency-key", key));
+        assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+        return Long.parseLong(answer.body().replaceAll("\\D", ""));
+    }
+
+    @Test
     void aForwardedBlockWithTheRecordOfAnErasureErasesNothing() {
         append("forwarded/1", "kept");
         EventBlock delivered = EventBlock.erasing(Erasure.of(UUID.randomUUID(), 0));
