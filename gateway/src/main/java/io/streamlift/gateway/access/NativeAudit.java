@@ -92,7 +92,7 @@ public final class NativeAudit {
 
     /** Nobody will see how the open requests end. */
     public void close() {
-        for (long id : watched.keySet()) {
+        for (long id : List.copyOf(watched.keySet())) {
             Watched open = watched.remove(id);
             if (open != null) {
                 var _ = auditor.note(caller, open.removals, false);
