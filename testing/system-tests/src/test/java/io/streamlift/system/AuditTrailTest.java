@@ -22,7 +22,7 @@ class AuditTrailTest {
 
     @BeforeAll
     static void start() throws IOException {
-        cluster = new TestCluster("audit-trail", 1);
+        cluster = new TestCluster("audit-trail", 3);
     }
 
     @AfterAll

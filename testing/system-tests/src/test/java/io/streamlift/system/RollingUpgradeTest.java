@@ -116,6 +116,10 @@ class RollingUpgradeTest {
     void onceItIsFinalizedThereIsNoWayBack() throws Exception {
         follow("cluster versions", node);
         follow("cluster finalize", node);
+        assertThat(cluster.client.admin().audit(0, 1_000).join().entries())
+                .filteredOn(entry -> entry.action().equals("cluster.finalize"))
+                .singleElement()
+                .satisfies(entry -> assertThat(entry.actor().address()).isEqualTo("127.0.0.1"));
         assertThat(cluster.client.view().join().nodes())
                 .allSatisfy(each ->
                         assertThat(cluster.client.askVersion(each.id()).join()).isEqualTo(FROM + 1));
