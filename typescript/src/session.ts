@@ -20,7 +20,8 @@ export interface Purpose {
   steering(id: string): Omit<Request, "patienceMillis">;
   /** The body of the next such request, or undefined if there is nothing to say. It must be safe to repeat. */
   nextBody(): string | undefined;
-  opened?(): void;
+  /** Is given the data of the first message. */
+  opened?(data: string): void;
   hear(event: string, id: string, data: string): void;
 }
 
@@ -116,7 +117,7 @@ export class Session {
       this.#openedAt = performance.now();
       clearTimeout(this.#silence);
       this.#silence = setTimeout(this.#abort, SILENCE_MILLIS, "the connection is silent");
-      this.purpose.opened?.();
+      this.purpose.opened?.(data);
       this.wake();
     } else {
       this.purpose.hear(event, id, data);

@@ -18,6 +18,7 @@ export interface Request {
   method: string;
   path: string;
   body?: string | undefined;
+  headers?: Record<string, string>;
   /** A field that a node's answer always has, and a stranger's would lack. */
   answerHas: string;
   /** For how long a node may be silent. */
@@ -97,7 +98,7 @@ export class Transport {
   /** Sends a request, and returns a function that breaks it off for a reason. `failed` may be called more than once. */
   begin(
     node: URL,
-    { method, path, body }: Pick<Request, "method" | "path" | "body">,
+    { method, path, body, headers }: Pick<Request, "method" | "path" | "body" | "headers">,
     failed: (failure: Failure) => void,
     answered: (response: http.IncomingMessage) => void,
   ): (reason: string) => void {
@@ -107,7 +108,7 @@ export class Transport {
       port: node.port,
       method,
       path: node.pathname.replace(/\/$/, "") + path,
-      headers: this.#headers,
+      headers: headers ? { ...this.#headers, ...headers } : this.#headers,
       agent: secured ? this.#secured : this.#plain,
     });
     // Not a byte leaves before the connection stands.

@@ -22,7 +22,7 @@ interface WireItem {
 
 /** A worker of a group of the feed. When its node fails it goes on at another, where the unacknowledged items come again. */
 export class Worker implements FeedWorker, Purpose {
-  readonly opening;
+  readonly opening: Purpose["opening"];
 
   /** Settles when the group exists, or the worker cannot start. */
   readonly started: Promise<void>;
@@ -76,8 +76,11 @@ export class Worker implements FeedWorker, Purpose {
     return this.#handled > this.#acknowledged ? `{"through":${(this.#acknowledged = this.#handled)}}` : undefined;
   }
 
-  opened(): void {
+  opened(data: string): void {
     if (this.#ending) return;
+    // From now on it must find this very group, and never make another. A node of 0.4.0 names none.
+    const { incarnation } = JSON.parse(data) as { incarnation?: string };
+    if (incarnation !== undefined) this.opening.headers = { "streamlift-incarnation": incarnation };
     this.#starting?.resolve();
     this.#starting = undefined;
   }

@@ -1,12 +1,12 @@
 package io.streamlift.feed;
 
-import io.streamlift.client.AppendResult;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.feed.core.GroupDeletion;
+import io.streamlift.feed.core.GroupNames;
 import io.streamlift.feed.core.GroupWorker;
-import io.streamlift.feed.core.LeaseEvent;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.Limits;
@@ -14,16 +14,14 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.protocol.stream.Event;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /**
  * A consumer group of the feed of all streams. It is given every committed event of the streams under its prefix, at least once, and each
@@ -36,9 +34,8 @@ import java.util.regex.Pattern;
  * }</pre>
  */
 public final class FeedGroup {
-    static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
-
     private static final int DEFAULT_WINDOW = 1_024;
+    private static final long DELETE_MILLIS = 20_000;
 
     private final StreamliftClient client;
     private final GroupWorker.Group group;
@@ -50,7 +47,7 @@ public final class FeedGroup {
 
     /** Throws {@link IllegalArgumentException} unless the name has 1 to 100 ASCII letters, digits, dots, dashes and underscores. */
     public static FeedGroup of(StreamliftClient client, String name) {
-        if (!NAME.matcher(name).matches()) {
+        if (!GroupNames.isValid(name)) {
             throw new IllegalArgumentException(
                     "a group's name has 1 to 100 letters, digits, dots, dashes and underscores");
         }
@@ -62,12 +59,15 @@ public final class FeedGroup {
         if (prefix.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_NAME_BYTES) {
             throw new IllegalArgumentException("a prefix has at most " + Limits.MAX_NAME_BYTES + " bytes");
         }
-        return new FeedGroup(client, new GroupWorker.Group(group.name(), prefix, group.fromStart(), group.window()));
+        return new FeedGroup(
+                client,
+                new GroupWorker.Group(group.name(), prefix, group.fromStart(), group.window(), group.incarnation()));
     }
 
     /** If the group is new, it begins with the oldest news that the feed keeps, and not with the next. */
     public FeedGroup fromStart() {
-        return new FeedGroup(client, new GroupWorker.Group(group.name(), group.prefix(), true, group.window()));
+        return new FeedGroup(
+                client, new GroupWorker.Group(group.name(), group.prefix(), true, group.window(), group.incarnation()));
     }
 
     /**
@@ -78,7 +78,22 @@ public final class FeedGroup {
         if (streams < 1) {
             throw new IllegalArgumentException("a window has at least one stream");
         }
-        return new FeedGroup(client, new GroupWorker.Group(group.name(), group.prefix(), group.fromStart(), streams));
+        return new FeedGroup(
+                client,
+                new GroupWorker.Group(group.name(), group.prefix(), group.fromStart(), streams, group.incarnation()));
+    }
+
+    /**
+     * The worker continues the group that gave this {@link FeedWorker#incarnation}, and never creates one. It fails with {@code DELETED} if
+     * that group or its feed is gone. Use it whenever you replace a worker that has ended.
+     */
+    public FeedGroup incarnation(long incarnation) {
+        if (incarnation <= 0) {
+            throw new IllegalArgumentException("an incarnation is a positive number");
+        }
+        return new FeedGroup(
+                client,
+                new GroupWorker.Group(group.name(), group.prefix(), group.fromStart(), group.window(), incarnation));
     }
 
     /**
@@ -96,12 +111,15 @@ public final class FeedGroup {
 
     /** The same, but an item is handled when its stage completes. Meanwhile the handler is given items of other streams. */
     public FeedWorker startAsync(Function<FeedItem, ? extends CompletionStage<?>> handler) {
-        return BlockingClient.await(activeFeed(client).thenCompose(feed -> join(feed, Room.AMPLE, handler)));
+        return BlockingClient.await(feedOf(client).thenCompose(feed -> join(feed, Room.AMPLE, handler)));
     }
 
     /** As {@link #startAsync}, but it does not block. It is for a caller that has just asked the registry for the feed. */
     public CompletableFuture<FeedWorker> join(
             RegistryReply.Feed feed, Room room, Function<FeedItem, ? extends CompletionStage<?>> handler) {
+        if (!feed.setting().isOn() && group.incarnation() != GroupWorker.Group.ANY) {
+            throw ClientHooks.exception(ErrorCode.DELETED, "the feed has been disabled");
+        }
         return FeedWorker.start(client, requireActive(feed), group, room, handler);
     }
 
@@ -111,31 +129,36 @@ public final class FeedGroup {
                 activeFeed(client).thenCompose(feed -> new Checkpoints(client, feed.setting()).statusOf(group.name())));
     }
 
-    /** Forgets how far the group has got, and says whether it existed. Its workers end. The next to start makes it anew. */
+    /**
+     * Forgets how far the group has got, and says whether it existed. Its workers end. The next to start makes it anew.
+     *
+     * @throws StreamliftException with {@code UNKNOWN} if the group may be gone. After any other failure it is as it was
+     */
     public boolean delete() {
         FeedSetting feed = BlockingClient.await(activeFeed(client)).setting();
-        Checkpoints checkpoints = new Checkpoints(client, feed);
-        boolean existed = false;
-        for (int partition = 0; partition < feed.partitions(); partition++) {
-            if (BlockingClient.await(checkpoints.exists(group.name(), partition))) {
-                existed = true;
-                Event vacant =
-                        new Event(UUID.randomUUID(), LeaseEvent.TYPE, new byte[0], LeaseEvent.VACANT.encode(), false);
-                AppendResult result = client.blocking()
-                        .append(feed.groupLease(group.name(), partition).toString(), List.of(vacant));
-                if (!(result instanceof AppendResult.Appended)) {
-                    throw ClientHooks.exception(
-                            ErrorCode.UNKNOWN, "the group may be partly deleted, so try again: " + result);
-                }
-            }
+        Ticker timer = new Ticker(client);
+        CompletableFuture<CompletableFuture<Boolean>> deletion = new CompletableFuture<>();
+        ClientHooks.onCore(
+                client,
+                core -> deletion.complete(GroupDeletion.run(timer.driverOf(core), feed, group.name(), DELETE_MILLIS)));
+        try {
+            return BlockingClient.await(deletion.thenCompose(Function.identity())
+                    .orTimeout(3 * DELETE_MILLIS, TimeUnit.MILLISECONDS)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            failure instanceof TimeoutException
+                                    ? ClientHooks.exception(ErrorCode.UNKNOWN, "the client has been closed")
+                                    : failure)));
+        } finally {
+            timer.stop();
         }
-        return existed;
     }
 
     private static CompletableFuture<RegistryReply.Feed> activeFeed(StreamliftClient client) {
-        return client.admin()
-                .send(new AdminRequest.GetFeed(), RegistryReply.Feed.class)
-                .thenApply(FeedGroup::requireActive);
+        return feedOf(client).thenApply(FeedGroup::requireActive);
+    }
+
+    private static CompletableFuture<RegistryReply.Feed> feedOf(StreamliftClient client) {
+        return client.admin().send(new AdminRequest.GetFeed(), RegistryReply.Feed.class);
     }
 
     private static RegistryReply.Feed requireActive(RegistryReply.Feed feed) {

@@ -7,6 +7,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.feed.core.Driver;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Handler;
+import io.streamlift.feed.core.Receipt;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
@@ -27,6 +28,9 @@ public final class FeedWorker implements AutoCloseable {
     private static final long START_MILLIS = 30_000;
     private static final long CLOSE_MILLIS = 10_000;
 
+    /** How long a worker that ends waits for the items that its handler has begun. Its leases last longer. */
+    private static final long FINISH_MILLIS = 5_000;
+
     private final StreamliftClient client;
     private final Ticker ticker;
     private final Function<FeedItem, ? extends CompletionStage<?>> handler;
@@ -38,6 +42,9 @@ public final class FeedWorker implements AutoCloseable {
     private final CompletableFuture<Boolean> groupExists = new CompletableFuture<>();
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     private final AtomicBoolean ending = new AtomicBoolean();
+
+    private volatile long incarnation;
+    private volatile @Nullable Thread handlerThread;
 
     /** Only the client's I/O thread touches it. */
     private @Nullable GroupWorker core;
@@ -88,10 +95,21 @@ public final class FeedWorker implements AutoCloseable {
         return ended.copy();
     }
 
-    /** Hands over nothing more, saves how far it has got, and frees its partitions for the other workers. Items that are not yet handled come again. */
+    /** Tells this group from every earlier or later one of its name. See {@link FeedGroup#incarnation}. */
+    public long incarnation() {
+        return incarnation;
+    }
+
+    /**
+     * Hands over nothing more, saves how far it has got, and frees its partitions for the other workers. It waits up to five seconds for the
+     * items that the handler has begun. Those that are not yet handled come again.
+     */
     @Override
     public void close() {
         stop();
+        if (Thread.currentThread().equals(handlerThread)) {
+            releaseNow();
+        }
         var unused = ended.handle((done, failure) -> true).join();
     }
 
@@ -106,10 +124,13 @@ public final class FeedWorker implements AutoCloseable {
         }
         ticker.stop();
         CompletableFuture<Boolean> released = new CompletableFuture<>();
-        ClientHooks.onCore(client, ignored -> {
+        ClientHooks.onCore(client, clientCore -> {
             requireNonNull(core).close(() -> released.complete(true));
             handling.shutdown();
         });
+        var ignored = released.copy()
+                .completeOnTimeout(false, FINISH_MILLIS, TimeUnit.MILLISECONDS)
+                .thenRun(this::releaseNow);
         var unused = released.completeOnTimeout(false, CLOSE_MILLIS, TimeUnit.MILLISECONDS)
                 .thenRunAsync(() -> {
                     if (failure == null) {
@@ -121,32 +142,39 @@ public final class FeedWorker implements AutoCloseable {
                 });
     }
 
+    private void releaseNow() {
+        ClientHooks.onCore(client, ignored -> requireNonNull(core).releaseNow());
+    }
+
     /** Takes items from the I/O thread to the handler's, and their completions back. */
     private final class Bridge implements Handler {
         @Override
-        public void handle(FeedItem item, Runnable handled) {
+        public void handle(FeedItem item, Receipt receipt) {
             if (ending.get()) {
                 return;
             }
             var unused = CompletableFuture.completedFuture(item)
-                    .thenComposeAsync(this::handleUnlessEnding, handling)
+                    .thenComposeAsync(waited -> handleIfStillOwned(waited, receipt), handling)
                     .whenComplete((wasHandled, failure) -> {
                         if (failure != null) {
                             end(failure instanceof CompletionException ? failure.getCause() : failure);
+                            ClientHooks.onCore(client, ignored -> receipt.abandoned());
                         } else if (wasHandled) {
-                            ClientHooks.onCore(client, ignored -> handled.run());
+                            ClientHooks.onCore(client, ignored -> receipt.handled());
                         }
                     });
         }
 
-        private CompletionStage<Boolean> handleUnlessEnding(FeedItem item) {
-            return ending.get()
+        private CompletionStage<Boolean> handleIfStillOwned(FeedItem item, Receipt receipt) {
+            handlerThread = Thread.currentThread();
+            return ending.get() || !receipt.begin()
                     ? CompletableFuture.completedFuture(false)
                     : handler.apply(item).thenApply(ignored -> true);
         }
 
         @Override
         public void groupExists() {
+            incarnation = requireNonNull(core).incarnation();
             groupExists.complete(true);
         }
 

@@ -5,18 +5,24 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.toMap;
 
 import io.streamlift.node.host.SavedCopies;
 import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.server.http.EventLine;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -100,10 +106,29 @@ final class SavedCopyFiles implements SavedCopies {
         return fileOf(name).toString();
     }
 
-    /** A stream's name may be too long for a file's, so only the lines have it. */
+    /** The finished files of those streams, each with its stream. */
+    Map<Path, StreamName> filesOf(List<StreamName> streams) throws IOException {
+        Map<String, StreamName> byStem = streams.stream().collect(toMap(SavedCopyFiles::stemOf, stream -> stream));
+        Map<Path, StreamName> found = new TreeMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*-*" + ENDING)) {
+            for (Path file : files) {
+                String name = file.getFileName().toString();
+                StreamName stream = byStem.get(name.substring(0, name.lastIndexOf('-')));
+                if (stream != null) {
+                    found.put(file, stream);
+                }
+            }
+        }
+        return found;
+    }
+
     private Path fileOf(Name name) {
-        return directory.resolve(
-                UUID.nameUUIDFromBytes(name.stream().toString().getBytes(UTF_8)) + "-" + name.epoch() + ENDING);
+        return directory.resolve(stemOf(name.stream()) + "-" + name.epoch() + ENDING);
+    }
+
+    /** A stream's name may be too long for a file's, so only the lines have it. */
+    private static String stemOf(StreamName stream) {
+        return UUID.nameUUIDFromBytes(stream.toString().getBytes(UTF_8)).toString();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.backup.mirror.StreamMirror.Goal;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeHandler;
+import io.streamlift.feed.core.Receipt;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.Response;
@@ -126,11 +127,11 @@ final class Follower implements NoticeHandler {
 
     /** The group has fallen behind, or there has been a vouch. Either way any stream may have changed unannounced. */
     @Override
-    public void handle(FeedItem item, Runnable handled) {
+    public void handle(FeedItem item, Receipt receipt) {
         endPass();
         owesCopy = true;
         copiedThrough = null;
-        afterReport.add(handled);
+        afterReport.add(receipt::handled);
     }
 
     @Override

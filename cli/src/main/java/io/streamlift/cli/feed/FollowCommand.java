@@ -63,6 +63,7 @@ final class FollowCommand implements Runnable {
     Output output;
 
     private final CompletableFuture<Boolean> enough = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> beyondLimit = new CompletableFuture<>();
     private long printed;
 
     @Override
@@ -76,6 +77,8 @@ final class FollowCommand implements Runnable {
                 Thread hook = new Thread(worker::close);
                 Runtime.getRuntime().addShutdownHook(hook);
                 BlockingClient.await(CompletableFuture.anyOf(enough, worker.ended()));
+                worker.stop();
+                beyondLimit.cancel(false);
             }
         }
     }
@@ -83,7 +86,7 @@ final class FollowCommand implements Runnable {
     /** What comes after the limit is never handled, and so is left to the group's next worker. */
     private CompletableFuture<?> handle(FeedItem item) {
         if (printed >= limit) {
-            return new CompletableFuture<>();
+            return beyondLimit;
         }
         print(item);
         output.requireOpen();

@@ -38,6 +38,7 @@ final class Deliveries implements Pacer.Queue {
     private final Pacer pacer;
     private final WorkerMemory memory;
     private final Tally tally;
+    private final Tenure tenure;
     private final Runnable roomMade;
     private final Map<StreamName, Backlog> unfinished = new LinkedHashMap<>();
 
@@ -50,9 +51,9 @@ final class Deliveries implements Pacer.Queue {
     private int steps;
     private int stepsOfParked;
     private boolean starting;
-    private boolean stopped;
 
-    Deliveries(WorkerContext worker, Runnable roomMade) {
+    Deliveries(WorkerContext worker, Tenure tenure, Runnable roomMade) {
+        this.tenure = tenure;
         driver = worker.driver();
         handler = worker.handler();
         notices = worker.notices();
@@ -113,9 +114,8 @@ final class Deliveries implements Pacer.Queue {
         remembered.clear();
     }
 
-    /** Hands over nothing more. What the handler already has still counts once it is handled. */
-    void stop() {
-        stopped = true;
+    /** Gives back its memory. The tenure must be over. */
+    void close() {
         tally.close();
     }
 
@@ -126,7 +126,7 @@ final class Deliveries implements Pacer.Queue {
             return;
         }
         starting = true;
-        while (!stopped) {
+        while (!tenure.hasEnded()) {
             if (steps < allowedSteps() && !ready.isEmpty() && memory.hasRoomForStep()) {
                 steps++;
                 new Step(ready.remove(), false).begin();
@@ -270,11 +270,11 @@ final class Deliveries implements Pacer.Queue {
         }
 
         private void hand(FeedItem item, Runnable noteHandled) {
-            if (!stopped) {
-                handler.handle(item, () -> {
+            if (!tenure.hasEnded()) {
+                handler.handle(item, tenure.receiptFor(() -> {
                     noteHandled.run();
                     end(false);
-                });
+                }));
             }
         }
 

@@ -24,7 +24,7 @@ public record Driver(ClientCore client, LongSupplier clockMillis, RandomGenerato
         return new Event(new UUID(random.nextLong(), random.nextLong()), type, new byte[0], data, false);
     }
 
-    /** An id for the owner of leases. It is positive. */
+    /** An id for the owner of leases, or for a group's incarnation. It is positive. */
     long newOwner() {
         return random.nextLong(1, Long.MAX_VALUE);
     }

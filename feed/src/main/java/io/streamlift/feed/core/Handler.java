@@ -5,8 +5,7 @@ import io.streamlift.protocol.client.Response;
 
 /** The application's side of a {@link GroupWorker}. It is called on the core's thread, and must not block or throw. */
 public interface Handler {
-    /** {@code handled} must be run on the core's thread. Until then, the item's stream gives no other. */
-    void handle(FeedItem item, Runnable handled);
+    void handle(FeedItem item, Receipt receipt);
 
     /** The group exists in every partition, so P10 covers every append that begins from now on. */
     void groupExists();

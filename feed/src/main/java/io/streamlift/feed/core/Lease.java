@@ -1,10 +1,11 @@
 package io.streamlift.feed.core;
 
+import static io.streamlift.feed.core.LeaseEvent.NOBODY;
+
 import io.streamlift.protocol.client.ErrorCode;
-import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import java.util.List;
@@ -12,16 +13,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The right to one job, kept as the last event of a stream together with the job's checkpoint. The holder appends it anew every two
- * seconds, at an expected position, so P3 shuts out the checkpoints of a holder that has been replaced. Others take it once the stream has
- * stood still by their own timers. No promise rests on time: two holders at once only repeat work.
+ * seconds, at an expected position, so P3 shuts out the checkpoints of a holder that has been replaced. Others take it once the holder has
+ * been silent by their own timers, or else they ask for it, and the holder hands it over when it has stopped. No event is missed over
+ * time: two holders at once only repeat work.
  */
 final class Lease {
-    private static final long RENEW_MILLIS = 2_000;
-    private static final long TIMEOUT_MILLIS = 3_000;
+    static final long RENEW_MILLIS = 2_000;
+
+    /** How often a worker that has asked for the lease looks whether it has been handed over. */
+    private static final long HEIR_POLL_MILLIS = 200;
+
     private static final long UNKNOWN = -1;
 
     /** Does the job. */
     interface Holder {
+        /** Is shown the stream each time that it is read. If it refuses, the lease keeps nothing of what it saw. */
+        default boolean accepts(StreamEnd seen) {
+            return true;
+        }
+
         void acquired(byte[] checkpoint);
 
         byte[] checkpoint();
@@ -32,6 +42,12 @@ final class Lease {
         void failed(Response.Failure failure);
     }
 
+    private enum Wish {
+        NONE,
+        ASK,
+        STEAL
+    }
+
     private final Driver driver;
     private final StreamName stream;
     private final long self;
@@ -40,17 +56,21 @@ final class Lease {
     /** The stream as it was last seen. */
     private long end = UNKNOWN;
 
-    private long owner = LeaseEvent.NOBODY;
-    private byte[] checkpoint = new byte[0];
+    private LeaseEvent last = LeaseEvent.VACANT;
     private long changedMillis;
     private long seenMillis;
 
+    /** When the last renewal that is known to be stored was sent. */
+    private long renewedMillis = Long.MIN_VALUE;
+
     private long dueMillis = Long.MIN_VALUE;
+    private Wish wish = Wish.NONE;
     private boolean held;
     private boolean busy;
     private boolean mustRead = true;
-    private boolean wanted;
+    private boolean hasLooked;
     private boolean closed;
+    private boolean hasReadForRelease;
     private @Nullable Runnable afterRelease;
 
     Lease(Driver driver, StreamName stream, long self, Holder holder) {
@@ -60,38 +80,65 @@ final class Lease {
         this.holder = holder;
     }
 
-    /** Whether it has been seen to have no checkpoint. */
-    boolean isNew() {
-        return end != UNKNOWN && checkpoint.length == 0;
+    /** Whether the first read has ended, with an answer or without. */
+    boolean hasLooked() {
+        return hasLooked;
     }
 
-    boolean exists() {
-        return checkpoint.length > 0;
+    boolean isHeld() {
+        return held;
     }
 
+    /** One that has been handed over is kept for its heir a moment. */
     boolean isFree() {
+        long unchangedMillis = seenMillis - changedMillis;
+        boolean isForAnother = last.heir() != NOBODY && last.heir() != self && unchangedMillis < RENEW_MILLIS;
         return end != UNKNOWN
                 && !held
-                && (owner == LeaseEvent.NOBODY || seenMillis - changedMillis >= LeaseEvent.EXPIRY_MILLIS);
+                && (last.owner() == NOBODY ? !isForAnother : unchangedMillis >= LeaseEvent.EXPIRY_MILLIS);
     }
 
-    long owner() {
-        return owner;
+    /** Whether this holder is to {@link #handOver}. */
+    boolean isAskedFor() {
+        return held && last.heir() != NOBODY;
+    }
+
+    /** Who has it, or is about to. */
+    long nextOwner() {
+        return last.heir() == NOBODY ? last.owner() : last.heir();
+    }
+
+    /** Work that its holder begins before this time has two seconds to end before another may take the lease unasked. */
+    long safeUntilMillis() {
+        return renewedMillis + LeaseEvent.EXPIRY_MILLIS - RENEW_MILLIS;
     }
 
     byte[] lastCheckpoint() {
-        return checkpoint;
+        return last.checkpoint();
+    }
+
+    /** Makes one attempt to ask the holder for it. */
+    void ask() {
+        wish = Wish.ASK;
+        dueMillis = Long.MIN_VALUE;
     }
 
     /** Makes one attempt to take it, whether or not it is free, right after the next look at its stream. */
     void steal() {
-        wanted = true;
+        wish = Wish.STEAL;
     }
 
     /** Makes one attempt to take it with that checkpoint. It fails if the stream has changed since it was last seen. */
     void take(byte[] from) {
-        if (!busy && !mustRead && !held && !closed) {
-            write(self, from);
+        if (mayWrite() && !held) {
+            write(new LeaseEvent(self, from));
+        }
+    }
+
+    /** Makes one attempt to save the checkpoint and leave the lease to the worker that has asked for it. */
+    void handOver() {
+        if (mayWrite() && held) {
+            write(new LeaseEvent(NOBODY, holder.checkpoint(), last.heir(), false));
         }
     }
 
@@ -99,15 +146,15 @@ final class Lease {
         if (busy || closed || driver.nowMillis() < dueMillis) {
             return;
         }
-        dueMillis = driver.nowMillis() + RENEW_MILLIS;
+        dueMillis = driver.nowMillis() + (!held && last.heir() == self ? HEIR_POLL_MILLIS : RENEW_MILLIS);
         if (held && !mustRead) {
-            write(self, holder.checkpoint());
+            write(new LeaseEvent(self, holder.checkpoint(), last.heir(), false));
         } else {
             read();
         }
     }
 
-    /** Makes one attempt to save the checkpoint and free the lease, if it is held. Nothing happens afterwards. */
+    /** Tries briefly to save the checkpoint and free the lease, if it is held. Nothing happens afterwards. */
     void release(Runnable done) {
         closed = true;
         afterRelease = done;
@@ -116,96 +163,114 @@ final class Lease {
         }
     }
 
+    boolean mayWrite() {
+        return !busy && !mustRead && !closed;
+    }
+
     private void finishRelease() {
         Runnable done = afterRelease;
-        if (done != null && held) {
-            held = false;
-            write(LeaseEvent.NOBODY, holder.checkpoint());
-        } else if (done != null) {
+        if (done == null || busy) {
+            return;
+        }
+        if (held && mustRead && !hasReadForRelease) {
+            // A worker that asks for the lease may have come between.
+            hasReadForRelease = true;
+            read();
+        } else if (held && !mustRead) {
+            write(new LeaseEvent(NOBODY, holder.checkpoint()));
+        } else {
             afterRelease = null;
             done.run();
         }
     }
 
+    /** A stream that was out of reach may have been recovered meanwhile. */
     private void read() {
         busy = true;
         long askedMillis = driver.nowMillis();
-        driver.client().read(stream, Request.END, 1, true, Integer.MAX_VALUE, TIMEOUT_MILLIS, response -> {
-            busy = false;
-            boolean answered = take(response);
-            if (answered) {
-                mustRead = false;
-                seenMillis = askedMillis;
-            }
-            finishRelease();
-            if (answered && wanted && exists()) {
-                wanted = false;
-                take(checkpoint);
-            }
-        });
+        if (mustRead) {
+            StreamEnd.inspect(driver, stream, seen -> wasRead(seen, askedMillis), this::readFailed);
+        } else {
+            StreamEnd.read(driver, stream, seen -> wasRead(seen, askedMillis), this::readFailed);
+        }
     }
 
-    /** Says whether the answer shows how the stream stands. */
-    private boolean take(Response response) {
-        if (response instanceof Response.Page page && page.events().count() > 0) {
-            return take(page.events()
-                    .toEvents(page.firstPosition())
-                    .get(page.events().count() - 1));
+    private void wasRead(StreamEnd seen, long askedMillis) {
+        hasLooked = true;
+        mustRead = !takeIn(seen);
+        busy = false;
+        seenMillis = mustRead ? seenMillis : askedMillis;
+        dueMillis = held && !mustRead ? Long.MIN_VALUE : dueMillis;
+        finishRelease();
+        if (mayWrite()) {
+            grantWish();
         }
-        if (response instanceof Response.Page
-                || (response instanceof Response.Failure failure && failure.code() == ErrorCode.NO_SUCH_STREAM)) {
-            if (end > 0) {
-                holder.failed(new Response.Failure(0, ErrorCode.DELETED, stream + " has been deleted"));
-                return false;
-            }
-            saw(0, LeaseEvent.NOBODY, new byte[0]);
-            return true;
-        }
-        failIfHopeless(response);
-        return false;
     }
 
-    private boolean take(StoredEvent last) {
-        LeaseEvent lease;
-        try {
-            lease = LeaseEvent.decode(last.event());
-        } catch (MalformedException e) {
-            holder.failed(new Response.Failure(0, ErrorCode.INVALID, stream + " holds no lease: " + e.getMessage()));
+    private void readFailed(Response.Failure failure) {
+        hasLooked = true;
+        mustRead = true;
+        failIfHopeless(failure);
+        busy = false;
+        finishRelease();
+    }
+
+    private void grantWish() {
+        if (wish == Wish.STEAL) {
+            take(last.checkpoint());
+        } else if (wish == Wish.ASK && !held && last.owner() != NOBODY && last.heir() == NOBODY) {
+            dueMillis = Long.MIN_VALUE;
+            write(new LeaseEvent(last.owner(), last.checkpoint(), self, true));
+        }
+        wish = Wish.NONE;
+    }
+
+    /** Says whether the lease may go by it. */
+    private boolean takeIn(StreamEnd seen) {
+        Event event = seen.last();
+        if (!holder.accepts(seen)) {
             return false;
         }
-        saw(last.position() + 1, lease.owner(), lease.checkpoint());
-        return true;
+        try {
+            saw(seen.position(), event == null ? LeaseEvent.VACANT : LeaseEvent.decode(event));
+            return true;
+        } catch (MalformedException e) {
+            holder.failed(Failures.of(ErrorCode.INVALID, stream + " holds no lease: " + e.getMessage()));
+            return false;
+        }
     }
 
-    private void write(long newOwner, byte[] newCheckpoint) {
+    private void write(LeaseEvent next) {
         busy = true;
-        EventBlock events =
-                EventBlock.of(List.of(driver.event(LeaseEvent.TYPE, new LeaseEvent(newOwner, newCheckpoint).encode())));
-        driver.client().append(stream, end, events, TIMEOUT_MILLIS, response -> {
-            busy = false;
+        long sentMillis = driver.nowMillis();
+        EventBlock events = EventBlock.of(List.of(driver.event(LeaseEvent.TYPE, next.encode())));
+        driver.client().append(stream, end, events, StreamEnd.TIMEOUT_MILLIS, response -> {
             if (response instanceof Response.Appended appended) {
-                saw(appended.nextPosition(), newOwner, newCheckpoint);
+                renewedMillis = next.owner() == self ? sentMillis : Long.MIN_VALUE;
+                saw(appended.nextPosition(), next);
             } else {
                 // Only the stream can say whether it was stored, or who came first.
                 mustRead = true;
                 dueMillis = response instanceof Response.WrongPosition ? Long.MIN_VALUE : dueMillis;
                 failIfHopeless(response);
             }
+            busy = false;
             finishRelease();
         });
     }
 
-    private void saw(long newEnd, long newOwner, byte[] newCheckpoint) {
-        changedMillis = newEnd == end ? changedMillis : driver.nowMillis();
+    private void saw(long newEnd, LeaseEvent newLast) {
+        boolean ownerWasSilent = newEnd == end || (newEnd == end + 1 && newLast.isRequest());
+        changedMillis = ownerWasSilent ? changedMillis : driver.nowMillis();
         end = newEnd;
-        owner = newOwner;
-        checkpoint = newCheckpoint;
-        if (held && owner != self) {
+        last = newLast;
+        if (held && last.owner() != self) {
             held = false;
+            renewedMillis = Long.MIN_VALUE;
             holder.lost();
-        } else if (!held && owner == self && !closed) {
+        } else if (!held && last.owner() == self) {
             held = true;
-            holder.acquired(checkpoint);
+            holder.acquired(last.checkpoint());
         }
     }
 

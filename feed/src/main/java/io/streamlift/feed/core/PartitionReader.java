@@ -1,8 +1,10 @@
 package io.streamlift.feed.core;
 
 import io.streamlift.client.core.Tail;
+import io.streamlift.feed.core.GroupCheckpoint.Cursor;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
@@ -28,21 +30,23 @@ final class PartitionReader {
     private static final long REOPEN_MILLIS = 1_000;
 
     /** The epoch in which a partition begins. Its tail names that, so that it takes no notice of a restore that came before. */
-    private static final int FIRST_EPOCH = 1;
+    static final int FIRST_EPOCH = 1;
 
     private final Driver driver;
     private final StreamName stream;
     private final int index;
     private final int windowBytes;
+    private final long incarnation;
     private final String prefix;
     private final byte[] prefixUtf8;
     private final Handler handler;
+    private final Tenure tenure;
     private final Deliveries deliveries;
 
     /** What the tail has delivered, and the cursor has yet to pass. */
     private final ArrayDeque<Arrival> arrived = new ArrayDeque<>();
 
-    private long cursor;
+    private Cursor cursor;
 
     /** What is left of the event at the cursor, once a part has been taken in. */
     private @Nullable WireReader notices;
@@ -52,12 +56,13 @@ final class PartitionReader {
     private int toldVouches;
     private boolean tellingOfVouch;
     private boolean tellingOfGap;
-    private boolean stopped;
 
     /** With no event, it says where the tail goes on. The tail is given the credit back once the event has been taken in. */
     private record Arrival(long position, @Nullable StoredEvent event, int creditBytes) {}
 
-    PartitionReader(WorkerContext worker, int index, GroupCheckpoint checkpoint) {
+    PartitionReader(WorkerContext worker, int index, long incarnation, GroupCheckpoint checkpoint, Tenure tenure) {
+        this.incarnation = incarnation;
+        this.tenure = tenure;
         driver = worker.driver();
         this.index = index;
         handler = worker.handler();
@@ -67,7 +72,7 @@ final class PartitionReader {
         prefixUtf8 = prefix.getBytes(StandardCharsets.UTF_8);
         cursor = checkpoint.cursor();
         toldVouches = checkpoint.vouches();
-        deliveries = new Deliveries(worker, this::takeIn);
+        deliveries = new Deliveries(worker, tenure, this::takeIn);
         checkpoint.unfinished().forEach(notice -> deliveries.add(notice, checkpoint.oldestMillis(), 0));
     }
 
@@ -85,7 +90,7 @@ final class PartitionReader {
     }
 
     boolean hasHandled(long end, long storedMillis) {
-        return cursor >= end && deliveries.oldestMillis() > storedMillis;
+        return cursor.position() >= end && deliveries.oldestMillis() > storedMillis;
     }
 
     void forgetFinished() {
@@ -93,29 +98,31 @@ final class PartitionReader {
     }
 
     GroupCheckpoint checkpoint() {
-        return new GroupCheckpoint(prefix, cursor, deliveries.unfinished(), deliveries.oldestMillis(), toldVouches);
+        List<Notice> unfinished = deliveries.unfinished();
+        return new GroupCheckpoint(incarnation, prefix, cursor, unfinished, deliveries.oldestMillis(), toldVouches);
     }
 
     /** Tells the group of them, unless it has been told. */
     void noteVouches(int vouches) {
-        if (vouches > toldVouches && !tellingOfVouch && !stopped) {
+        if (vouches > toldVouches && !tellingOfVouch && !tenure.hasEnded()) {
             tellingOfVouch = true;
-            handler.handle(new FeedItem.Vouched(vouches), () -> {
+            handler.handle(new FeedItem.Vouched(vouches), tenure.receiptFor(() -> {
                 toldVouches = vouches;
                 tellingOfVouch = false;
-            });
+            }));
         }
     }
 
-    void tick() {
-        if (tail == null && arrived.isEmpty() && !stopped && driver.nowMillis() >= reopenMillis) {
+    void tick(long safeUntilMillis) {
+        tenure.extendTo(safeUntilMillis);
+        if (tail == null && arrived.isEmpty() && !tenure.hasEnded() && driver.nowMillis() >= reopenMillis) {
             tail = driver.client()
                     .subscribe(
                             stream,
-                            cursor,
+                            cursor.position(),
                             true,
                             FIRST_EPOCH,
-                            null,
+                            cursor.last(),
                             false,
                             0,
                             windowBytes,
@@ -126,9 +133,20 @@ final class PartitionReader {
         takeIn();
     }
 
+    /** Whether it has stopped, and the application has none of its items any more. */
+    boolean isOver() {
+        return tenure.isOver();
+    }
+
+    /** Gives back its memory. */
+    void close() {
+        stop();
+        deliveries.close();
+    }
+
+    /** Hands over nothing more. What the application has begun still counts once it is handled. */
     void stop() {
-        stopped = true;
-        deliveries.stop();
+        tenure.end();
         if (tail != null) {
             tail.cancel();
             tail = null;
@@ -160,14 +178,16 @@ final class PartitionReader {
             handler.failed(new Response.Failure(
                     0, ErrorCode.LOST, stream + " has been recovered by force, and may have lost notices"));
         }
-        while (!stopped && !tellingOfGap && !arrived.isEmpty() && deliveries.hasRoom()) {
+        while (!tenure.hasEnded() && !tellingOfGap && !arrived.isEmpty() && deliveries.hasRoom()) {
             long position = arrived.element().position();
-            if (position > cursor) {
+            if (cursor.hasMissedNews(position)) {
                 tellingOfGap = true;
-                handler.handle(new FeedItem.FellBehind(index), () -> {
-                    cursor = position;
+                handler.handle(new FeedItem.FellBehind(index), tenure.receiptFor(() -> {
+                    cursor = Cursor.at(position);
                     tellingOfGap = false;
-                });
+                }));
+            } else if (position > cursor.position()) {
+                cursor = new Cursor(position, null, cursor.mayBeginBy(), false);
             } else {
                 takeIn(arrived.element());
             }
@@ -182,12 +202,12 @@ final class PartitionReader {
                 return;
             }
         } catch (MalformedException e) {
-            handler.failed(
-                    new Response.Failure(0, ErrorCode.INVALID, stream + " has " + e.getMessage() + " at " + cursor));
+            handler.failed(new Response.Failure(
+                    0, ErrorCode.INVALID, stream + " has " + e.getMessage() + " at " + cursor.position()));
             return;
         }
         arrived.remove();
-        cursor += event == null ? 0 : 1;
+        cursor = event == null ? cursor : new Cursor(event.position() + 1, LastEvent.of(event), 0, false);
         if (tail != null && arrival.creditBytes() > 0) {
             tail.consumed(arrival.creditBytes());
         }

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The holder of one token, and what it may do. All of its connections share this, and lose their rights together. */
@@ -31,6 +33,7 @@ public final class Caller {
     /** The holder of an operator's or a node's certificate, or anyone at all if the node is not secured. */
     public static final Caller UNLIMITED = new Caller("the operator", List.of(Grant.EVERYTHING));
 
+    private static final Pattern OF_GROUPS = Pattern.compile(Pattern.quote(FeedSetting.PREFIX) + "[0-9]+/groups/");
     private static final String OR_OPERATE = ", and no right to operate there";
 
     private final long tokenId;
@@ -319,7 +322,25 @@ public final class Caller {
             // It holds the metadata of the stream before the mark, which says what that stream keeps.
             return holds(Right.ADMIN, Arrays.copyOf(stream, end - 2));
         }
-        return holds(right, stream);
+        return holds(right, stream) || (right == Right.APPEND && holdsInAnotherFeed(stream));
+    }
+
+    /** A group's right names a feed, but outlasts it: a restore or a promotion keeps the tokens, and the next feed has another id. */
+    private boolean holdsInAnotherFeed(byte[] stream) {
+        String wanted =
+                stream.length == 0 || stream[0] != '$' ? null : withinFeed(new String(stream, StandardCharsets.UTF_8));
+        return wanted != null
+                && !revoked
+                && grants.stream()
+                        .filter(grant -> grant.right() == Right.APPEND)
+                        .map(grant -> withinFeed(grant.prefix()))
+                        .anyMatch(granted -> granted != null && wanted.startsWith(granted));
+    }
+
+    /** The rest of a name that lies among the groups of any feed, and otherwise null. */
+    private static @Nullable String withinFeed(String name) {
+        Matcher ofGroups = OF_GROUPS.matcher(name);
+        return ofGroups.lookingAt() ? name.substring(ofGroups.end()) : null;
     }
 
     private boolean holds(Right right, byte[] stream) {

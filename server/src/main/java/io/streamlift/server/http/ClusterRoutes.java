@@ -172,9 +172,10 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     /** Empty if the feed's streams do not answer in time, which must not cost the scrape its other figures. */
     private CompletableFuture<Optional<List<GroupStatus>>> feedGroups() {
-        StreamliftClient asker = client.withDeadline(FEED_DEADLINE);
+        StreamliftClient asker = request.requester().forQuestions(client.withDeadline(FEED_DEADLINE));
         return FeedRoutes.feedOf(asker)
-                .thenCompose(feed -> GroupStatus.all(asker, feed.setting()))
+                .thenCompose(feed -> FeedRoutes.groupsKnownTo(caller, asker, feed.setting())
+                        .orTimeout(FEED_DEADLINE.toMillis(), TimeUnit.MILLISECONDS))
                 .orTimeout(FEED_DEADLINE.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty());

@@ -23,12 +23,15 @@ import tools.jackson.core.JsonGenerator;
 record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     private static final Duration DEADLINE = Duration.ofSeconds(4);
 
+    /** It is a header because nodes of 0.4.0 refuse a field or a parameter that they do not know. */
+    private static final String INCARNATION = "streamlift-incarnation";
+
     private record Wanted(String prefix, boolean fromStart) {}
 
     CompletableFuture<Reply> status() {
         StreamliftClient asker = request.requester().forQuestions(client.withDeadline(DEADLINE));
         return feedOf(asker)
-                .thenCompose(feed -> GroupStatus.all(asker, feed.setting(), mayKnow(feed.setting()))
+                .thenCompose(feed -> groupsKnownTo(caller, asker, feed.setting())
                         .thenApplyAsync(groups -> Reply.json(out -> write(feed, groups, out)), request.thread()));
     }
 
@@ -41,7 +44,9 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
         request.traffic().refuseIfCutOff();
         return feedOf(client.withDeadline(DEADLINE)).thenApply(feed -> {
             if (!feed.setting().isOn()) {
-                throw ApiException.notFound("the feed is off. Run `streamlift feed enable`");
+                throw request.header(INCARNATION).isEmpty()
+                        ? ApiException.notFound("the feed is off. Run `streamlift feed enable`")
+                        : ApiException.deleted("the feed has been disabled");
             }
             caller.require(Right.APPEND, feed.setting().leasesPrefix(name));
             return new Reply.Worker(client, caller, feed, group);
@@ -73,15 +78,21 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
                 && known.code() == ErrorCode.INVALID;
     }
 
-    private Predicate<String> mayKnow(FeedSetting feed) {
-        return group -> caller.isClusterOperator()
+    /** The one way in which a node tells of groups. Another tenant's are not even read. */
+    static CompletableFuture<List<GroupStatus>> groupsKnownTo(Caller caller, StreamliftClient asker, FeedSetting feed) {
+        Predicate<String> mayKnow = group -> caller.isClusterOperator()
                 || caller.may(Right.READ, feed.leasesPrefix(group))
                 || caller.may(Right.APPEND, feed.leasesPrefix(group));
+        return GroupStatus.all(asker, feed, mayKnow);
     }
 
     private FeedGroup groupOf(String name, Wanted wanted) {
         try {
             FeedGroup group = FeedGroup.of(client, name).prefix(wanted.prefix());
+            String incarnation = request.header(INCARNATION);
+            if (!incarnation.isEmpty()) {
+                return group.incarnation(ApiRequest.number(INCARNATION, incarnation, 1, Long.MAX_VALUE));
+            }
             return wanted.fromStart() ? group.fromStart() : group;
         } catch (IllegalArgumentException e) {
             throw ApiException.malformed(String.valueOf(e.getMessage()));

@@ -2,13 +2,16 @@ package io.streamlift.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.feed.FeedWorker;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.gateway.access.Caller;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
+import io.streamlift.protocol.client.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -114,10 +117,14 @@ final class SseWorker {
         var _ = started.ended().whenComplete((_, _) -> place.close());
         if (ended) {
             started.stop();
+            opened.complete(true);
             return;
         }
         traffic.feedWorkers.put(id, this);
-        response.send(SseText.message("event: worker", Json.object(out -> out.writeStringProperty("id", id))));
+        response.send(SseText.message("event: worker", Json.object(out -> {
+            out.writeStringProperty("id", id);
+            out.writeStringProperty("incarnation", Long.toString(started.incarnation()));
+        })));
         stallCheck = channel.eventLoop().scheduleWithFixedDelay(this::endIfStalled, 1, 1, TimeUnit.SECONDS);
         var _ = started.ended().whenCompleteAsync((_, failure) -> fail(errorOf(failure)), response.thread());
         opened.complete(true);
@@ -125,6 +132,10 @@ final class SseWorker {
 
     /** On the worker's own thread, which so takes the making of JSON off the connection's. */
     private CompletableFuture<Boolean> hand(FeedItem item) {
+        // The node has read it with every right, and by a checkpoint that the caller can write.
+        if (item instanceof FeedItem.OfStream about && !asked.caller().may(Right.READ, about.stream())) {
+            throw ClientHooks.exception(ErrorCode.DENIED, "the group names a stream that this token may not read");
+        }
         FeedItemText text = FeedItemText.of(item);
         CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
         var _ = opened.thenRunAsync(() -> send(text, acknowledged), response.thread());
@@ -139,6 +150,8 @@ final class SseWorker {
             // A token that is over its limit has its acknowledgements refused, and so is sent no more than a window.
             asked.caller().quota().sent(message.length);
             response.send(message);
+        } else {
+            acknowledged.cancel(false);
         }
     }
 
@@ -174,6 +187,8 @@ final class SseWorker {
         if (worker != null) {
             worker.stop();
         }
+        unacknowledged.forEach(item -> item.cancel(false));
+        unacknowledged.clear();
     }
 
     /** The budget counts half as much again as the heap that is taken. */

@@ -2,29 +2,43 @@ package io.streamlift.sim.cluster;
 
 import io.streamlift.feed.core.Collector;
 import io.streamlift.feed.core.Driver;
+import io.streamlift.feed.core.GroupDeletion;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Handler;
+import io.streamlift.feed.core.Receipt;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.sim.world.Dice;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A process that runs the feed's real collector, or a real worker, on a client of its own. */
+/** A process that runs the feed's real collector, a real worker or the deletion of a group, on a client of its own. */
 public final class FeedProcess {
+    private static final long DELETE_MILLIS = 20_000;
+
     private final SimulatedCluster cluster;
+    private final String name;
     private final SimClient client;
     private Runnable tick = () -> {};
     private Consumer<Runnable> close = Runnable::run;
     private IntSupplier partitionsHeld = () -> 0;
+    private LongSupplier incarnation = () -> GroupWorker.Group.ANY;
+    private Supplier<Duration> queueing = () -> Duration.ZERO;
+    private Response.@Nullable Failure failure;
+    private boolean hasJoined;
     private boolean alive = true;
     private boolean closing;
 
     private FeedProcess(SimulatedCluster cluster, String name) {
         this.cluster = cluster;
+        this.name = name;
         client = new SimClient(cluster, name, true);
         client.execute(this::tick);
     }
@@ -37,44 +51,96 @@ public final class FeedProcess {
         return process;
     }
 
-    /** Its application takes a moment over most items, and long over a few. One that dies meanwhile has not handled them. */
-    static FeedProcess worker(SimulatedCluster cluster, String name, SimFeed feed, Room room, Dice dice) {
+    /** It deletes the group, unless it is killed first. */
+    static FeedProcess deleter(
+            SimulatedCluster cluster, String name, FeedSetting feed, Dice dice, BiConsumer<Boolean, Throwable> done) {
+        FeedProcess process = new FeedProcess(cluster, name);
+        Driver driver = process.client.driver(dice.anyLong());
+        process.run(() -> {
+            var _ = GroupDeletion.run(driver, feed, SimFeed.GROUP.name(), DELETE_MILLIS)
+                    .whenComplete((existed, failure) -> process.run(() -> {
+                        process.kill();
+                        done.accept(existed, failure);
+                    }));
+        });
+        return process;
+    }
+
+    /** Some items wait for its application, which takes a moment over most, and long over a few. One that dies meanwhile has not handled them. */
+    static FeedProcess worker(
+            SimulatedCluster cluster, String name, SimFeed feed, GroupWorker.Group group, Room room, Dice dice) {
         FeedProcess process = new FeedProcess(cluster, name);
         Handler handler = new Handler() {
             @Override
-            public void handle(FeedItem item, Runnable handled) {
-                if (process.alive) {
-                    feed.handing(name, item);
+            public void handle(FeedItem item, Receipt receipt) {
+                long readNanos = cluster.world().nowNanos();
+                Duration wait = process.queueing.get();
+                if (wait.isZero()) {
+                    begin(item, receipt, readNanos);
+                } else {
+                    cluster.world().after(wait, () -> process.run(() -> begin(item, receipt, readNanos)));
+                }
+            }
+
+            private void begin(FeedItem item, Receipt receipt, long readNanos) {
+                if (process.alive && receipt.begin()) {
+                    feed.handing(process, item, readNanos);
                     Duration delay =
                             dice.spread(Duration.ofNanos(10_000), Duration.ofMillis(dice.chance(0.02) ? 3_000 : 5));
                     cluster.world()
                             .after(
                                     delay,
                                     () -> process.run(() -> {
-                                        feed.handled(item);
-                                        handled.run();
+                                        feed.handled(process, item);
+                                        receipt.handled();
                                     }));
                 }
             }
 
             @Override
             public void groupExists() {
-                feed.groupExists();
+                process.hasJoined = true;
+                feed.joined(process, group);
             }
 
             @Override
             public void failed(Response.Failure failure) {
                 if (process.alive) {
-                    feed.failed(name, failure);
+                    process.failure = failure;
+                    feed.failed(process, failure);
                 }
             }
         };
         GroupWorker worker =
-                new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), 0, SimFeed.GROUP, room, handler);
+                new GroupWorker(process.client.driver(dice.anyLong()), feed.setting(), 0, group, room, handler);
         process.tick = worker::tick;
         process.close = worker::close;
         process.partitionsHeld = worker::partitionsHeld;
+        process.incarnation = worker::incarnation;
         return process;
+    }
+
+    /** Gives the time for which each item waits before the application sees it. */
+    public void queueItems(Supplier<Duration> wait) {
+        queueing = wait;
+    }
+
+    /** That of the group for which it works, or {@link GroupWorker.Group#ANY} until that exists. */
+    public long incarnation() {
+        return hasJoined ? incarnation.getAsLong() : GroupWorker.Group.ANY;
+    }
+
+    /** Why a worker has ended by itself, if it has. */
+    public Response.@Nullable Failure failure() {
+        return failure;
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    String name() {
+        return name;
     }
 
     public int partitionsHeld() {

@@ -1,6 +1,9 @@
 package io.streamlift.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeEvents;
 import io.streamlift.feed.core.Room;
@@ -8,6 +11,7 @@ import io.streamlift.feed.item.FeedItem;
 import io.streamlift.node.log.Announced;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.peer.StreamMessage;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
@@ -40,23 +44,35 @@ public final class SimFeed {
     /** Until every replica's last change has been sealed, so that its state shows any debt. */
     private static final Duration TIME_TO_SEAL = Duration.ofSeconds(11);
 
+    private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(5);
+
     private final SimulatedCluster cluster;
     private final FeedSetting setting;
     private final Dice dice;
-    private final Map<StreamName, FeedHistory> histories = new LinkedHashMap<>();
+
+    /** What nodes announce is judged by the group that was made first. */
+    private final SimGroup first;
+
+    private final Map<Long, SimGroup> groups = new LinkedHashMap<>();
+    private final List<FeedProcess> deleters = new ArrayList<>();
     private final List<FeedProcess> collectors = new ArrayList<>();
     private final List<FeedProcess> workers = new ArrayList<>();
     private Consumer<FeedItem> listener = _ -> {};
-    private long madeNanos = Long.MAX_VALUE;
     private Response.@Nullable Failure failure;
     private int processes;
-    private int toldVouches;
+
+    /** How many deletions have begun, less those that have said that they had no effect. */
+    private int deletions;
+
+    private boolean replacesEnded;
+    private boolean expectsFailure;
     private boolean broken;
 
     private SimFeed(SimulatedCluster cluster, FeedSetting setting) {
         this.cluster = cluster;
         this.setting = setting;
         dice = cluster.world().forkDice();
+        first = new SimGroup(cluster);
     }
 
     /** Null if the registry refuses, as it does when too few nodes take streams. */
@@ -72,7 +88,7 @@ public final class SimFeed {
     }
 
     public void disable() {
-        Stream.concat(collectors.stream(), workers.stream()).forEach(FeedProcess::kill);
+        killProcesses();
         cluster.registry().administer(new AdminRequest.DisableFeed());
         cluster.setFeed(null);
     }
@@ -95,7 +111,7 @@ public final class SimFeed {
     }
 
     public boolean hasGroup() {
-        return madeNanos != Long.MAX_VALUE;
+        return first.isMade();
     }
 
     /** Those that have been started and not removed. The caller removes those that it ends. */
@@ -122,15 +138,51 @@ public final class SimFeed {
 
     @CanIgnoreReturnValue
     public FeedProcess addWorker(Room room) {
-        workers.add(FeedProcess.worker(cluster, "worker" + setting.id() + "." + ++processes, this, room, dice.fork()));
+        return addWorker(room, GroupWorker.Group.ANY);
+    }
+
+    /** It works only for that incarnation of the group. */
+    @CanIgnoreReturnValue
+    public FeedProcess addWorker(Room room, long incarnation) {
+        var group = new GroupWorker.Group(GROUP.name(), GROUP.prefix(), false, GROUP.window(), incarnation);
+        String name = "worker" + setting.id() + "." + ++processes;
+        workers.add(FeedProcess.worker(cluster, name, this, group, room, dice.fork()));
         return workers.getLast();
+    }
+
+    /** From now on, a worker that is told of its group's deletion is replaced by one that may make it anew. */
+    public void replaceEndedWorkers() {
+        replacesEnded = true;
+    }
+
+    /** Begins to delete the group. The outcome is whether it existed, or the failure. */
+    @CanIgnoreReturnValue
+    public FeedProcess deleteGroup(Consumer<Object> outcome) {
+        deletions++;
+        cluster.count("feed_group_deletions");
+        String name = "deleter" + setting.id() + "." + ++processes;
+        deleters.add(FeedProcess.deleter(cluster, name, setting, dice.fork(), (existed, thrown) -> {
+            boolean hadNoEffect = thrown == null
+                    ? !existed
+                    : thrown instanceof StreamliftException known && known.code() != ErrorCode.UNKNOWN;
+            deletions -= hadNoEffect ? 1 : 0;
+            outcome.accept(thrown == null ? existed : thrown);
+        }));
+        return deleters.getLast();
+    }
+
+    private void killProcesses() {
+        Stream.of(collectors, workers, deleters)
+                .flatMap(List::stream)
+                .filter(FeedProcess::isAlive)
+                .forEach(FeedProcess::kill);
     }
 
     /** Kills every collector and worker, and starts as many new ones. */
     void restartProcesses() {
         int collecting = collectors.size();
         int working = workers.size();
-        Stream.concat(collectors.stream(), workers.stream()).forEach(FeedProcess::kill);
+        killProcesses();
         collectors.clear();
         workers.clear();
         IntStream.range(0, collecting).forEach(_ -> addCollector());
@@ -158,46 +210,74 @@ public final class SimFeed {
         return broken;
     }
 
-    void groupExists() {
-        if (!hasGroup()) {
-            cluster.world().note("checker", "the group exists");
-            madeNanos = cluster.world().nowNanos();
-            cluster.streams().forEach(stream -> historyOf(stream.name()).groupWasMadeAt(stream.record()));
+    void joined(FeedProcess worker, GroupWorker.Group wanted) {
+        long incarnation = worker.incarnation();
+        if (wanted.incarnation() != GroupWorker.Group.ANY && wanted.incarnation() != incarnation) {
+            throw new Violation("P10", worker.name() + " has joined another group than it named");
+        }
+        if (!groups.containsKey(incarnation)) {
+            cluster.world().note("checker", "the group exists as " + incarnation);
+            SimGroup made = hasGroup() ? new SimGroup(cluster) : first;
+            groups.put(incarnation, made);
+            made.made();
+        }
+        if (groups.size() > 1 + deletions && !isBroken()) {
+            throw new Violation("P10", worker.name() + " has begun the group anew, though nobody had deleted it");
         }
     }
 
-    void handing(String worker, FeedItem item) {
+    void handing(FeedProcess worker, FeedItem item, long readNanos) {
         StreamName stream = streamOf(item);
         if (cluster.world().isTracing()) {
             Object what = item instanceof FeedItem.Events(var _, var events)
                     ? events.size() + " events from " + events.getFirst().position()
                     : item;
-            cluster.world().note(worker, String.valueOf(stream), "hands over " + what);
+            cluster.world().note(worker.name(), String.valueOf(stream), "hands over " + what);
         }
         if (stream != null && !isBroken()) {
-            historyOf(stream).handing(item, cluster.stream(stream).record());
+            groupOf(worker).begins(worker.name(), stream, readNanos);
+            groupOf(worker)
+                    .historyOf(stream)
+                    .handing(item, cluster.stream(stream).record());
         } else if (item instanceof FeedItem.FellBehind) {
             broken = true;
         }
     }
 
-    void handled(FeedItem item) {
+    void handled(FeedProcess worker, FeedItem item) {
         cluster.count("feed_" + item.getClass().getSimpleName().toLowerCase(Locale.ROOT));
         StreamName stream = streamOf(item);
-        if (stream != null && historyOf(stream).handled(item) > 0) {
+        if (stream != null && groupOf(worker).historyOf(stream).handled(item) > 0) {
             cluster.count("feed_repeats");
         }
-        if (item instanceof FeedItem.Vouched(int vouches)) {
-            toldVouches = Math.max(toldVouches, vouches);
+        if (item instanceof FeedItem.Vouched vouch) {
+            groupOf(worker).told(vouch);
         }
         listener.accept(item);
     }
 
-    void failed(String worker, Response.Failure why) {
+    void failed(FeedProcess worker, Response.Failure why) {
         failure = why;
-        if (!isBroken()) {
-            throw new Violation("P10", worker + " has stopped: " + why);
+        boolean isDeleted = why.code() == ErrorCode.DELETED && deletions > 0;
+        if (!isDeleted && !expectsFailure && !isBroken()) {
+            throw new Violation("P10", worker.name() + " has stopped: " + why);
         }
+        if (isDeleted && workers.remove(worker)) {
+            cluster.count("feed_workers_told_of_deletion");
+            if (replacesEnded) {
+                addWorker();
+            }
+            cluster.world().after(TIME_TO_CLOSE, worker::kill);
+        }
+    }
+
+    /** For a scenario that damages the group behind the simulator's back. */
+    public void expectFailure() {
+        expectsFailure = true;
+    }
+
+    private SimGroup groupOf(FeedProcess worker) {
+        return requireNonNull(groups.get(worker.incarnation()));
     }
 
     /** A node is sending a client this answer. */
@@ -242,16 +322,27 @@ public final class SimFeed {
         if (isBroken()) {
             return Optional.empty();
         }
-        if (!hasGroup()) {
-            return Optional.of("the group has not been made");
+        if (deleters.stream().anyMatch(FeedProcess::isAlive)) {
+            return Optional.of("the deletion of the group has not ended");
         }
-        if (toldVouches < vouches()) {
+        List<Long> incarnations = workers.stream()
+                .filter(FeedProcess::isAlive)
+                .map(FeedProcess::incarnation)
+                .distinct()
+                .toList();
+        SimGroup group = incarnations.size() == 1 ? groups.get(incarnations.getFirst()) : null;
+        if (group == null) {
+            return Optional.of("the workers do not all work for one group, but for " + incarnations);
+        }
+        if (group.toldVouches() < vouches()) {
             return Optional.of("the group has not been told of a vouch");
         }
         return cluster.streams().stream()
-                .filter(stream -> !historyOf(stream.name()).isExcused())
+                .filter(stream -> !historyOf(stream.name()).isExcused()
+                        && !group.historyOf(stream.name()).isExcused())
                 .filter(stream -> !stream.needsRecovery() && !cluster.excuses().mayBeUnreadable(stream))
-                .flatMap(stream -> historyOf(stream.name()).missing(stream.record()).or(() -> debtOf(stream)).stream())
+                .flatMap(stream ->
+                        group.historyOf(stream.name()).missing(stream.record()).or(() -> debtOf(stream)).stream())
                 .findFirst();
     }
 
@@ -287,8 +378,7 @@ public final class SimFeed {
     }
 
     private FeedHistory historyOf(StreamName stream) {
-        return histories.computeIfAbsent(
-                stream, _ -> new FeedHistory(cluster.stream(stream).history(), () -> madeNanos));
+        return first.historyOf(stream);
     }
 
     private static @Nullable StreamName streamOf(FeedItem item) {

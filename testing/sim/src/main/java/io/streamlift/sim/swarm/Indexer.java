@@ -1,5 +1,6 @@
 package io.streamlift.sim.swarm;
 
+import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.sim.cluster.FeedProcess;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The application that follows the feed, in half of the seeds. The feed is enabled before a storm or in the midst of one, and its
- * collectors and workers are killed, stopped and paused. Between storms it is sometimes replaced by a new one.
+ * collectors and workers are killed, stopped and paused. Workers also come and go, and the group is deleted and made anew. Between storms it is sometimes replaced by a new one.
  */
 final class Indexer {
     private static final double SHARE_OF_SEEDS = 0.5;
@@ -60,6 +61,9 @@ final class Indexer {
         for (int faults = dice.between(0, 6); faults > 0; faults--) {
             later(mix.moment(dice), this::strike);
         }
+        for (int changes = dice.between(0, 3); changes > 0; changes--) {
+            later(mix.moment(dice), dice.chance(0.3) ? this::resetGroup : this::scale);
+        }
     }
 
     void endStorm() {
@@ -98,6 +102,7 @@ final class Indexer {
         SimFeed enabled = SimFeed.enable(cluster, dice.between(1, 3), KEEP);
         feed = enabled;
         if (enabled != null) {
+            enabled.replaceEndedWorkers();
             IntStream.range(0, dice.between(1, 2)).forEach(_ -> enabled.addCollector());
             startWorkersOnceActive(enabled);
         }
@@ -108,7 +113,7 @@ final class Indexer {
             return;
         }
         if (enabled.isActive()) {
-            IntStream.range(0, dice.between(1, 3)).forEach(_ -> enabled.addWorker());
+            IntStream.range(0, dice.between(1, 3)).forEach(_ -> slowDown(enabled.addWorker()));
         } else {
             cluster.world().after(POLL, () -> startWorkersOnceActive(enabled));
         }
@@ -136,9 +141,42 @@ final class Indexer {
             victim.stop();
         }
         if (ofWorker) {
-            present.addWorker(new SimRoom(dice.chance(0.5) ? 0 : 8 << 20));
+            long incarnation = dice.chance(0.5) ? victim.incarnation() : GroupWorker.Group.ANY;
+            slowDown(present.addWorker(new SimRoom(dice.chance(0.5) ? 0 : 8 << 20), incarnation));
         } else {
             present.addCollector();
+        }
+    }
+
+    private void scale() {
+        SimFeed present = feed;
+        if (present == null || present.workers().isEmpty()) {
+            return;
+        }
+        if (present.workers().size() > 1 && dice.chance(0.4)) {
+            present.workers().removeLast().stop();
+        } else {
+            slowDown(present.addWorker());
+        }
+    }
+
+    /** Some deletions are killed halfway. */
+    private void resetGroup() {
+        if (feed != null && feed.hasGroup()) {
+            FeedProcess deleter = feed.deleteGroup(_ -> {});
+            if (dice.chance(0.4)) {
+                later(dice.spread(Duration.ofMillis(1), Duration.ofMillis(200)), deleter::kill);
+            }
+        }
+    }
+
+    /** In a storm, some workers' items wait in a queue, and so are still there when their partition is taken. */
+    private void slowDown(FeedProcess worker) {
+        if (dice.chance(0.5)) {
+            Dice own = dice.fork();
+            worker.queueItems(() -> storming && own.chance(0.3)
+                    ? own.spread(Duration.ofMillis(10), Duration.ofSeconds(8))
+                    : Duration.ZERO);
         }
     }
 
