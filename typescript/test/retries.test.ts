@@ -196,3 +196,18 @@ test("the retries of a stream that is down leave room for other calls", async ()
   client.close();
   await Promise.all(down);
 });
+
+test("a worker that reconnects names its group's incarnation, and ends if that group is gone", async () => {
+  const named: unknown[] = [];
+  const node = await fakeNode((response, _, request) => {
+    named.push(request.headers["streamlift-incarnation"]);
+    if (named.length > 1) deleted(response);
+    else
+      response
+        .writeHead(200, { "content-type": "text/event-stream" })
+        .end('event: worker\ndata: {"id":"1","incarnation":"77"}\n\n');
+  });
+  const worker = await new Streamlift({ nodes: [node] }).joinGroup("g", {}, String);
+  await assert.rejects(worker.ended, { code: "deleted" });
+  assert.deepEqual(named, [undefined, "77"]);
+});

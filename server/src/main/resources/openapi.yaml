@@ -513,6 +513,8 @@ paths:
       tags: [feed]
       summary: Work for a consumer group, for as long as the connection lasts.
       description: Needs the read right on the whole prefix, and the append right on $feed/ID/groups/NAME/.
+      parameters:
+        - { name: Streamlift-Incarnation, in: header, description: From an earlier "worker" message. The worker continues that group or gets "deleted" and never makes a group., schema: { type: string } }
       requestBody:
         content:
           application/json:
@@ -529,7 +531,7 @@ paths:
               schema:
                 type: string
                 description: >-
-                  The first is "worker", with the worker's id. Each item then has its number as its id, counted from 1. They are "events"
+                  The first is "worker", with the worker's id and the group's incarnation. Each item then has its number as its id, counted from 1. They are "events"
                   (stream, events), "skipped" (stream, from, to_exclusive), "truncated" (stream, first_kept), "deleted" (stream), "recovered"
                   (stream, recovery_epoch, cut), "fell_behind" (partition) and "vouched" (count). A stream's next item comes only once its last
                   has been acknowledged. An "error" ends the answer.

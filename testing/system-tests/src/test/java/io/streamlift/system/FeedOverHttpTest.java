@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.Events;
 import io.streamlift.feed.FeedGroup;
+import io.streamlift.feed.FeedWorker;
 import io.streamlift.feed.core.LeaseEvent;
+import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
@@ -21,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -124,6 +127,88 @@ class FeedOverHttpTest {
         assertThat(answer.statusCode()).isEqualTo(400);
         assertThat(answer.body()).contains("larger than a worker would save");
         assertThat(FeedGroup.of(cluster.client, "huge").delete()).isTrue();
+    }
+
+    @Test
+    void aCheckpointOfMoreStreamsThanAWorkerWouldSaveIsRefused() {
+        Notice notice = new Notice(StreamName.of("many/1"), 0, Notice.NO_CUT, 0, false, 0, 1);
+        forgeCheckpoint("many", Collections.nCopies(40_000, notice));
+        Token token = tokenFor("many");
+
+        assertThat(send(start("many", "many/"), token).body()).contains("larger than a worker would save");
+        assertThat(call("GET /v1/feed", token).get("groups")).isEmpty();
+    }
+
+    @Test
+    void theMetricsNameOnlyTheGroupsOfTheirCaller() {
+        Token token = tokenFor("private");
+        try (SseReader worker = open("private", token)) {
+            ackOf(worker);
+
+            TestCluster.eventually("its own token sees it", () -> lagSeconds("private", token) >= 0);
+            assertThat(send("GET /metrics/cluster", tokenFor("stranger")).body())
+                    .contains("streamlift_cluster_feed_readable 1")
+                    .doesNotContain("private");
+        }
+    }
+
+    @Test
+    void aWorkerThatNamesItsIncarnationIsRefusedByTheNextGroupOfThatName() {
+        Token token = tokenFor("named");
+        String incarnation;
+        try (SseReader worker = open("named", token)) {
+            incarnation = worker.next().data().get("incarnation").asString();
+        }
+        FeedGroup group = FeedGroup.of(cluster.client, "named").prefix("named/");
+        group.incarnation(Long.parseLong(incarnation)).start(_ -> {}).close();
+
+        group.delete();
+        group.start(_ -> {}).close();
+
+        HttpResponse<String> answer = secured.send(secured.request(start("named", "named/"))
+                .header("authorization", "Bearer " + token.text())
+                .header("streamlift-incarnation", incarnation));
+        assertThat(answer.statusCode()).isEqualTo(410);
+    }
+
+    @Test
+    void aTokenThatNamesAnEarlierFeedWorksForItsOwnGroupOnly() {
+        Token token = secured.token(new Grant(Right.READ, "kept/"), new Grant(Right.APPEND, "$feed/1/groups/kept/"));
+
+        try (SseReader worker = open("kept", token)) {
+            assertThat(worker.next().event()).isEqualTo("worker");
+        }
+        assertThat(secured.status(start("kept2", "kept/"), token)).isEqualTo(403);
+    }
+
+    @Test
+    void aPartitionIsHandedOverOnlyOnceItsItemsAreAcknowledged() throws InterruptedException {
+        Token token = tokenFor("handover");
+        List<String> streams = TestCluster.names("handover/", 20);
+        Set<String> givenToSecond = ConcurrentHashMap.newKeySet();
+        try (SseReader first = open("handover", token)) {
+            String ack = ackOf(first);
+            cluster.appendToEach(streams);
+            for (String _ : streams) {
+                assertThat(first.next().event()).isEqualTo("events");
+            }
+
+            try (FeedWorker _ = FeedGroup.of(cluster.client, "handover")
+                    .prefix("handover/")
+                    .start(item -> givenToSecond.add(((FeedItem.OfStream) item).stream()))) {
+                for (int second = 0; second < 8; second++) {
+                    call(ack + "{\"through\": 0}", token);
+                    Thread.sleep(1_000);
+                }
+                assertThat(givenToSecond).isEmpty();
+
+                call(ack + "{\"through\": " + streams.size() + "}", token);
+                TestCluster.eventually("the second worker has a partition", () -> {
+                    cluster.appendToEach(streams);
+                    return !givenToSecond.isEmpty();
+                });
+            }
+        }
     }
 
     /** Together they are several times the memory that the port has for answers. */

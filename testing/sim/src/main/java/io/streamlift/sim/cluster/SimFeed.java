@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.streamlift.client.StreamliftException;
+import io.streamlift.client.core.ClientCore;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeEvents;
 import io.streamlift.feed.core.Room;
@@ -18,6 +19,8 @@ import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.Event;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.check.FeedHistory;
 import io.streamlift.sim.world.Dice;
@@ -29,6 +32,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +49,7 @@ public final class SimFeed {
     /** Until every replica's last change has been sealed, so that its state shows any debt. */
     private static final Duration TIME_TO_SEAL = Duration.ofSeconds(11);
 
+    private static final long CALL_MILLIS = 10_000;
     private static final Duration TIME_TO_CLOSE = Duration.ofSeconds(5);
 
     private final SimulatedCluster cluster;
@@ -144,7 +150,14 @@ public final class SimFeed {
     /** It works only for that incarnation of the group. */
     @CanIgnoreReturnValue
     public FeedProcess addWorker(Room room, long incarnation) {
-        var group = new GroupWorker.Group(GROUP.name(), GROUP.prefix(), false, GROUP.window(), incarnation);
+        return addWorker(room, new GroupWorker.Group(GROUP.name(), GROUP.prefix(), false, GROUP.window(), incarnation));
+    }
+
+    public FeedProcess addWorkerFromStart() {
+        return addWorker(Room.AMPLE, new GroupWorker.Group(GROUP.name(), GROUP.prefix(), true, GROUP.window()));
+    }
+
+    private FeedProcess addWorker(Room room, GroupWorker.Group group) {
         String name = "worker" + setting.id() + "." + ++processes;
         workers.add(FeedProcess.worker(cluster, name, this, group, room, dice.fork()));
         return workers.getLast();
@@ -169,6 +182,25 @@ public final class SimFeed {
             outcome.accept(thrown == null ? existed : thrown);
         }));
         return deleters.getLast();
+    }
+
+    /** Appends to one of the group's streams, as its token or a worker of another release can. */
+    public void write(StreamName stream, Event event) {
+        EventBlock events = EventBlock.of(List.of(event));
+        var _ = (Response.Appended)
+                call((core, to) -> core.append(stream, Request.ANY_POSITION, events, CALL_MILLIS, to));
+    }
+
+    public Event lastEventOf(StreamName stream) {
+        var page = (Response.Page) call((core, to) -> core.read(stream, Request.END, 1, true, 1, CALL_MILLIS, to));
+        return page.events().toEvents(page.firstPosition()).getFirst().event();
+    }
+
+    private Response call(BiConsumer<ClientCore, Consumer<Response>> call) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        ClientCore core = cluster.client().driver(0).client();
+        cluster.client().execute(() -> call.accept(core, answer::complete));
+        return cluster.await(answer);
     }
 
     private void killProcesses() {

@@ -272,7 +272,8 @@ class FeedTest {
         assertThat(stream.record().factor()).isOne();
         assertThat(cluster.wave(wave).selected()).isOne();
         assertThat(cluster.feedStreams())
-                .hasSize(5)
+                .filteredOn(own -> own.record().exists())
+                .hasSize(6)
                 .allMatch(own -> own.record().factor() == 3);
         cluster.node("d").crash();
         cluster.node("d").retire();
