@@ -140,7 +140,7 @@ class FeedOverHttpTest {
     }
 
     @Test
-    void theMetricsNameOnlyTheGroupsOfTheirCaller() {
+    void theMetricsNameOnlyTheGroupsOfTheirCaller() throws InterruptedException {
         Token token = tokenFor("private");
         try (SseReader worker = open("private", token)) {
             ackOf(worker);

@@ -19,6 +19,8 @@ import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
@@ -84,7 +86,7 @@ class FeedGroupLifeTest {
     void aDeletionThatCannotReachALeaseLeavesTheGroupWhole() {
         SimFeed feed = start(2);
         long incarnation = rest(feed);
-        cluster.stream(lease(feed, 1)).moveAndAwaitSettled("b");
+        moveToB(lease(feed, 1));
         List<SimStream> streams = appendToMany(10);
         cluster.node("b").stop();
 
@@ -120,7 +122,7 @@ class FeedGroupLifeTest {
     void aWorkerStartsWhileOneLeaseIsUnavailable() {
         SimFeed feed = start(2);
         rest(feed);
-        cluster.stream(lease(feed, 0)).moveAndAwaitSettled("b");
+        moveToB(lease(feed, 0));
         cluster.node("b").stop();
 
         FeedProcess worker = join(feed);
@@ -133,7 +135,7 @@ class FeedGroupLifeTest {
         SimFeed feed = start(1);
         rest(feed);
         SimStream lease = cluster.stream(lease(feed, 0));
-        lease.moveAndAwaitSettled("b");
+        moveToB(lease.name());
         cluster.node("b").crash();
         cluster.node("b").retire();
         cluster.runFor(ofSeconds(10));
@@ -340,6 +342,12 @@ class FeedGroupLifeTest {
                 .toList();
         streams.forEach(each -> each.appendAndAwaitAck("event"));
         return streams;
+    }
+
+    private void moveToB(StreamName own) {
+        long wave = cluster.startWave(
+                WaveSpec.of(Selection.ofPrefix(own.toString()), 1).withOnto(List.of("b")));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
     }
 
     private static StreamName lease(SimFeed feed, int partition) {
