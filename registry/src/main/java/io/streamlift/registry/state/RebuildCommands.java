@@ -3,12 +3,12 @@ package io.streamlift.registry.state;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.Limits;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
@@ -40,9 +40,6 @@ import java.util.stream.IntStream;
  */
 final class RebuildCommands {
     private static final Done DONE = new Done("");
-
-    /** The rank of an empty log, which every copy with an event outranks. */
-    private static final Rank NOTHING = Rank.of(new byte[25]);
 
     private final Tables tables;
     private final NodeTable nodes;
@@ -120,7 +117,8 @@ final class RebuildCommands {
         NodeEntry node = nodes.add(saved.token(), info.name());
         nodes.setInfo(
                 new NodeInfo(info.id(), info.name(), info.zone(), info.address(), info.http(), NodeInfo.State.DOWN));
-        node.versions = ClusterVersion.SERVED;
+        // Not this build's own, or a member of a later release would replay the rebuild with another result.
+        node.versions = VersionRange.ofBuild(tables.globals.clusterVersion);
         node.boot = saved.boot();
         node.witnessedBoot = saved.boot();
         node.witnessedPosition = saved.durablePosition();
@@ -158,14 +156,15 @@ final class RebuildCommands {
                                         && !record.quorum().contains(id))
                         && isDistinct(saved.leftOn()),
                 "no registry would have that record of stream '" + stream + "'");
-        Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0).withOwedFactor(saved.owedFactor());
+        Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0, null)
+                .withOwedFactor(saved.owedFactor());
         tables.records.replace(stream, Row.NONE, row);
         tables.census.add(Shape.of(row), 1);
         for (int i = 0; i < saved.leftOn().size(); i++) {
             int node = saved.leftOn().get(i);
             // Where the stream went on is not known any more, so all of such a copy is saved.
             Exclusion exclusion =
-                    saved.excluded().contains(node) ? new Exclusion(record.epoch(), NOTHING, NOTHING) : null;
+                    saved.excluded().contains(node) ? new Exclusion(record.epoch(), Rank.LOWEST, Rank.LOWEST) : null;
             tables.drops.add(
                     node,
                     stream,
@@ -206,7 +205,8 @@ final class RebuildCommands {
         FeedSetting feed = tables.feed.setting();
         Retention retention = new Retention(0, open.feedKeepMillis(), Retention.UNLIMITED, false);
         var _ = changes.create(IntStream.range(0, feed.partitions())
-                .mapToObj(index -> new NewStream(feed.partition(index), FeedCommands.factorIn(tables), retention))
+                .mapToObj(
+                        index -> new NewStream(feed.partition(index), InternalStreamGrowth.factorIn(tables), retention))
                 .toList());
         // The cluster's new id has fenced the retired, so no recovery and no revocation need wait for them.
         nodes.all().stream()

@@ -1,5 +1,6 @@
 package io.streamlift.system;
 
+import io.streamlift.client.CraftedAppends;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +74,21 @@ class ErasureApiTest {
         try (SseReader tail = new SseReader(secured.events("GET /v1/streams/http%2F1/events?from=1", admin))) {
             assertThat(tail.next().data()).isEqualTo(after);
         }
+    }
+
+    @Test
+    void aForwardedBlockWithTheRecordOfAnErasureErasesNothing() {
+        append("forwarded/1", "kept");
+        EventBlock delivered = EventBlock.erasing(Erasure.of(UUID.randomUUID(), 0));
+
+        assertThat(cluster.client
+                        .append(StreamName.of("forwarded/1"), StreamliftClient.ANY_POSITION, delivered)
+                        .join())
+                .isEqualTo(new AppendResult.Appended(1, 2));
+
+        assertThat(cluster.readAll("forwarded/1"))
+                .hasSize(2)
+                .allMatch(event -> event.kind() == StoredEvent.Kind.ORDINARY);
     }
 
     @Test
@@ -215,8 +231,7 @@ class ErasureApiTest {
     private static AppendResult appendWithFlags(StreamliftClient client, Event event, int flags) {
         byte[] bytes = EventBlock.of(List.of(event)).bytes();
         Bytes.putInt(bytes, 24, (Bytes.getInt(bytes, 24) & 0xff_ffff) | flags << 24);
-        return client.append(StreamName.of("forged/1"), StreamliftClient.ANY_POSITION, EventBlock.decode(bytes))
-                .join();
+        return CraftedAppends.send(client, "forged/1", EventBlock.decode(bytes));
     }
 
     private List<String> shown(String stream) {
