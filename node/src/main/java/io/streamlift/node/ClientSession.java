@@ -138,6 +138,8 @@ public final class ClientSession {
                 caller.send(new Response.Version(id, context.membership.clusterVersion()));
             case Request.Collect collect ->
                 FeedCollection.answer(Objects.requireNonNull(node.get()).shards(), collect, caller::send);
+            case Request.AskFeedLag ask ->
+                Objects.requireNonNull(node.get()).agent().answer(ask, caller::send);
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             // The registry's members of the third release could not read it in their log.

@@ -21,6 +21,7 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a mirror makes on one cluster. They fail with a {@link MirrorException}. */
@@ -73,6 +74,16 @@ final class Cluster {
     CompletableFuture<ClusterView> view() {
         return send(0, (core, to) -> core.fetchView(changeMillis, to))
                 .thenApply(answer -> expect(Response.View.class, answer).view());
+    }
+
+    CompletableFuture<Integer> version() {
+        return ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                .thenApply(reply -> reply.versions().cluster());
+    }
+
+    /** Gives that node's answer, or the failure to get one. */
+    CompletableFuture<Response> askNode(int node, LongFunction<Request> question) {
+        return send(0, (core, to) -> core.askNode(node, question, questionMillis, to));
     }
 
     <R extends RegistryReply> CompletableFuture<R> ask(AdminRequest request, Class<R> kind) {

@@ -15,11 +15,12 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The work of a mirror, for as long as its process is the one that reports. It follows the feed from the first moment. A copy of all streams
- * begins once the group exists, and again whenever the feed may have lost news. Between copies it sweeps.
+ * begins once the group exists, and again whenever the feed may have lost news or the standby may have lost events. Between copies it sweeps.
  */
 final class Follower implements NoticeHandler {
     /** How many streams the feed may hand over at once. Each waits for two round trips to the source, and one to the standby. */
@@ -31,7 +32,9 @@ final class Follower implements NoticeHandler {
     private final MirrorReport first;
     private final Consumer<Throwable> fatal;
     private final Streams streams;
+    private final SourceNodes nodes;
     private final LagProbes probes;
+    private final Lags lags;
     private final GroupWorker worker;
 
     /** What the feed's worker waits for: that a report which says that a copy is owed has been stored. */
@@ -39,25 +42,37 @@ final class Follower implements NoticeHandler {
 
     private @Nullable Pass pass;
     private @Nullable StreamName copiedThrough;
+
+    /** Where the next sweep goes on with the streams that it has too little time for. */
+    private @Nullable StreamName doubtedAfter;
+
+    /** Whether the copy that is owed has come to its end. It stays owed while no report can name all that it has left behind. */
+    private boolean hasCopied;
+
     private boolean owesCopy;
     private boolean groupExists;
     private boolean stopped;
-    private long caughtUpMillis;
-    private long sweptMillis;
+    private long vouches;
     private long sweepDueMillis = Long.MIN_VALUE;
     private long problemsDueMillis = Long.MIN_VALUE;
 
     /** It goes on from a report that this process has just stored. That must name the present feed, or none. */
-    Follower(MirrorContext context, MirrorReport first, long reportedMillis, Consumer<Throwable> fatal) {
+    Follower(
+            MirrorContext context,
+            MirrorReport first,
+            long reportedMillis,
+            Supplier<SettingsStanding> settings,
+            Consumer<Throwable> fatal) {
         this.context = context;
         this.first = first;
         this.fatal = fatal;
         streams = new Streams(context, first.problems(), fatal);
-        probes = new LagProbes(context);
+        nodes = new SourceNodes(context);
+        probes = new LagProbes(context, nodes);
+        lags = new Lags(context, streams, settings, first, reportedMillis);
         owesCopy = first.phase() == Phase.COPYING;
         copiedThrough = first.copiedThrough();
-        caughtUpMillis = reportedMillis - first.lagMillis();
-        sweptMillis = reportedMillis - first.sweptMillis();
+        vouches = first.evidence().vouches();
         // A group that has existed and is made anew must not pass over the news since.
         var group = new GroupWorker.Group(first.group(), context.prefix(), first.feed() != 0, WINDOW);
         worker = new GroupWorker(context.driver(), context.feed(), context.vouches(), group, Room.AMPLE, this);
@@ -67,12 +82,17 @@ final class Follower implements NoticeHandler {
     void tick() {
         worker.tick();
         long nowMillis = context.nowMillis();
+        if (context.watch().vouches() >= 0 && context.watch().vouches() != vouches) {
+            vouches = context.watch().vouches();
+            oweCopy();
+        }
+        noteCopied();
         probes.tick(worker).ifPresent(millis -> {
-            if (!owesCopy && !streams.hasWaiting()) {
-                caughtUpMillis = millis;
+            if (!owesCopy) {
+                lags.followed(millis);
             }
         });
-        if (pass == null && groupExists && (owesCopy || nowMillis >= sweepDueMillis) && !stopped) {
+        if (pass == null && groupExists && isPassDue(nowMillis) && !stopped) {
             beginPass(nowMillis);
         }
         if (nowMillis >= problemsDueMillis && !stopped) {
@@ -81,8 +101,8 @@ final class Follower implements NoticeHandler {
         }
     }
 
-    MirrorReport report() {
-        long nowMillis = context.nowMillis();
+    /** The clock is as in {@link MirrorReport.Evidence}. */
+    MirrorReport report(long clockMillis) {
         return new MirrorReport(
                 first.source(),
                 first.prefix(),
@@ -90,11 +110,12 @@ final class Follower implements NoticeHandler {
                 first.process(),
                 owesCopy ? Phase.COPYING : Phase.FOLLOWING,
                 groupExists ? context.feed().id() : first.feed(),
-                !owesCopy ? null : pass == null ? copiedThrough : pass.doneThrough(),
+                copiedThrough,
                 context.wallMillis(),
-                nowMillis - caughtUpMillis,
-                nowMillis - sweptMillis,
-                streams.problems());
+                lags.lagMillis(),
+                lags.sweepLagMillis(),
+                lags.problems(),
+                new MirrorReport.Evidence(clockMillis, vouches, nodes.canTell(), nodes.holdUp(), lags.faults()));
     }
 
     /** Gives what is to be run once a report from this moment has been stored. */
@@ -109,6 +130,7 @@ final class Follower implements NoticeHandler {
     void stop(Runnable done) {
         stopped = true;
         endPass();
+        streams.stop();
         worker.close(done);
     }
 
@@ -127,9 +149,7 @@ final class Follower implements NoticeHandler {
     /** The group has fallen behind, or there has been a vouch. Either way any stream may have changed unannounced. */
     @Override
     public void handle(FeedItem item, Runnable handled) {
-        endPass();
-        owesCopy = true;
-        copiedThrough = null;
+        oweCopy();
         afterReport.add(handled);
     }
 
@@ -150,18 +170,47 @@ final class Follower implements NoticeHandler {
         fatal.accept(MirrorException.fatal("the source: " + failure.message() + ". " + advice));
     }
 
+    private void oweCopy() {
+        endPass();
+        owesCopy = true;
+        hasCopied = false;
+        copiedThrough = null;
+    }
+
+    /** The next process knows only the problems that a report names, so it must meet the others in its own copy. */
+    private void noteCopied() {
+        if (!owesCopy || streams.hasUnnamedProblems()) {
+            return;
+        }
+        if (hasCopied) {
+            owesCopy = false;
+            copiedThrough = null;
+        } else if (pass != null) {
+            copiedThrough = pass.doneThrough();
+        }
+    }
+
+    private boolean isPassDue(long nowMillis) {
+        return (owesCopy && !hasCopied)
+                || nowMillis >= sweepDueMillis
+                || (lags.awaitsPass() && context.watch().isWhole());
+    }
+
     private void beginPass(long begunMillis) {
-        boolean seesAll = copiedThrough == null;
-        Pass begun = owesCopy ? Pass.copy(context, streams, copiedThrough) : Pass.sweep(context, streams);
+        boolean copies = owesCopy && !hasCopied;
+        boolean seesAll = !copies || copiedThrough == null;
+        Pass begun = copies ? Pass.copy(context, streams, copiedThrough) : Pass.sweep(context, streams, doubtedAfter);
         pass = begun;
         var _ = begun.run()
                 .thenAccept(isWhole -> {
                     if (isWhole) {
-                        sweepDueMillis = context.nowMillis() + (owesCopy ? 0 : begun.pauseMillis());
-                        sweptMillis = seesAll ? begunMillis : sweptMillis;
+                        sweepDueMillis = context.nowMillis() + (copies ? 0 : begun.pauseMillis());
+                        doubtedAfter = begun.doubtedAfter();
+                        hasCopied |= copies;
                         pass = null;
-                        owesCopy = false;
-                        copiedThrough = null;
+                        if (seesAll) {
+                            lags.passed(begunMillis);
+                        }
                     }
                 })
                 .exceptionally(this::fail);

@@ -9,8 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Finds a moment by which the standby has all that the feed had stored. It keeps asking where the partitions end, and sees which of those
- * ends the worker has passed. So the moment stands still when the source is cut off, and no two clocks need agree.
+ * Finds a moment by which the standby has all that the source had acknowledged. It keeps asking the nodes for a moment by which the feed had
+ * all, then asks where the partitions end, and sees which of those ends the worker has passed. So the moment stands still when any of that
+ * cannot be shown, and no two clocks need agree.
  */
 final class LagProbes {
     private static final long PERIOD_MILLIS = 250;
@@ -18,25 +19,27 @@ final class LagProbes {
     /** With more, every other is dropped, so that a mirror which is far behind still sees its lag fall. */
     private static final int MAX_PROBES = 64;
 
-    private record Ends(long askedMillis, long[] positions, long[] storedMillis) {}
+    private record Ends(long millis, long[] positions, long[] storedMillis) {}
 
     private final MirrorContext context;
+    private final SourceNodes nodes;
     private List<Ends> unpassed = new ArrayList<>();
     private long dueMillis = Long.MIN_VALUE;
     private boolean asking;
 
-    LagProbes(MirrorContext context) {
+    LagProbes(MirrorContext context, SourceNodes nodes) {
         this.context = context;
+        this.nodes = nodes;
     }
 
-    /** Gives a later moment than before, if there is one. */
+    /** Gives the moment of the last probe that has been passed since the call before. */
     OptionalLong tick(GroupWorker worker) {
         if (!asking && context.nowMillis() >= dueMillis) {
             ask();
         }
         OptionalLong passed = OptionalLong.empty();
         while (!unpassed.isEmpty() && hasPassed(worker, unpassed.getFirst())) {
-            passed = OptionalLong.of(unpassed.removeFirst().askedMillis());
+            passed = OptionalLong.of(unpassed.removeFirst().millis());
         }
         return passed;
     }
@@ -48,19 +51,20 @@ final class LagProbes {
 
     private void ask() {
         asking = true;
-        long askedMillis = context.nowMillis();
-        dueMillis = askedMillis + PERIOD_MILLIS;
+        dueMillis = context.nowMillis() + PERIOD_MILLIS;
+        var _ = nodes.ask()
+                .thenCompose(moment ->
+                        moment.isPresent() ? askForEnds(moment.getAsLong()) : CompletableFuture.completedFuture(null))
+                .whenComplete((_, _) -> asking = false);
+    }
+
+    private CompletableFuture<Void> askForEnds(long millis) {
         int partitions = context.feed().partitions();
-        Ends ends = new Ends(askedMillis, new long[partitions], new long[partitions]);
+        Ends ends = new Ends(millis, new long[partitions], new long[partitions]);
         CompletableFuture<?>[] answers = IntStream.range(0, partitions)
                 .mapToObj(index -> askFor(index, ends))
                 .toArray(CompletableFuture[]::new);
-        var _ = CompletableFuture.allOf(answers).whenComplete((_, failure) -> {
-            asking = false;
-            if (failure == null) {
-                add(ends);
-            }
-        });
+        return CompletableFuture.allOf(answers).thenRun(() -> add(ends));
     }
 
     /** If a partition keeps no notice, its end is asked for, and all that the worker has yet to handle is older. */

@@ -6,6 +6,7 @@ import io.streamlift.protocol.mirror.MirrorReport.Phase;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Mirror {
 
     private final MirrorContext context;
     private final Reports reports;
+    private final Supplier<SettingsStanding> settings;
     private final Consumer<MirrorReport> reported;
     private final long self;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -44,8 +46,9 @@ public final class Mirror {
     private boolean busy;
     private boolean stopped;
 
-    private Mirror(MirrorContext context, Consumer<MirrorReport> reported) {
+    private Mirror(MirrorContext context, Supplier<SettingsStanding> settings, Consumer<MirrorReport> reported) {
         this.context = context;
+        this.settings = settings;
         this.reported = reported;
         reports = new Reports(context.standby(), context.driver().random(), context.timeOfDay());
         self = context.driver().random().nextLong(1, Long.MAX_VALUE);
@@ -55,6 +58,7 @@ public final class Mirror {
      * Checks both clusters, and fails with a {@link MirrorException} unless the second can be a standby of the first.
      *
      * @param driver that of the source's client, whose thread is the mirror's
+     * @param settings is asked on that thread, and must not block
      * @param reported is given each report that this process stores
      */
     public static CompletableFuture<Mirror> start(
@@ -63,9 +67,10 @@ public final class Mirror {
             Driver driver,
             LongSupplier timeOfDay,
             Options options,
+            Supplier<SettingsStanding> settings,
             Consumer<MirrorReport> reported) {
         return new Setup(source, standby, driver, timeOfDay, options).run().thenApply(context -> {
-            Mirror mirror = new Mirror(context, reported);
+            Mirror mirror = new Mirror(context, settings, reported);
             mirror.tick();
             return mirror;
         });
@@ -99,6 +104,7 @@ public final class Mirror {
         if (follower != null && nowMillis - changedMillis > GIVE_UP_MILLIS) {
             stepDown(() -> {});
         }
+        context.watch().tick();
         if (follower != null) {
             follower.tick();
         }
@@ -115,15 +121,18 @@ public final class Mirror {
     }
 
     private CompletableFuture<?> report(Follower working) {
-        Runnable onceReported = working.onceReported();
-        return write(working.report()).thenAccept(isStored -> {
-            if (isStored) {
-                onceReported.run();
-            }
+        return reports.clockFor(end).thenCompose(clockMillis -> {
+            Runnable onceReported = working.onceReported();
+            return write(working.report(clockMillis)).thenAccept(isStored -> {
+                if (isStored) {
+                    onceReported.run();
+                }
+            });
         });
     }
 
     private CompletableFuture<Boolean> read() {
+        long askedMillis = context.nowMillis();
         return reports.last().thenCompose(stored -> {
             MirrorReport last = stored.report();
             if (!last.phase().isMirroring()) {
@@ -131,7 +140,6 @@ public final class Mirror {
             }
             long nowMillis = context.nowMillis();
             if (stored.end() != end) {
-                // The time of day counts only at a start, or a process with a fast clock would keep taking over.
                 changedMillis = end < 0 ? nowMillis - stored.ageMillis() : nowMillis;
                 end = stored.end();
             }
@@ -141,13 +149,16 @@ public final class Mirror {
             }
             boolean isFree =
                     last.process() == 0 || last.process() == self || nowMillis - changedMillis >= TAKEOVER_MILLIS;
-            return follower == null && isFree ? takeOver(last, nowMillis) : CompletableFuture.completedFuture(false);
+            return follower == null && isFree
+                    ? reports.clockFor(end).thenCompose(clockMillis -> takeOver(last, askedMillis, clockMillis))
+                    : CompletableFuture.completedFuture(false);
         });
     }
 
     /** If the feed is another, the report says that a copy is owed before the group is made there. */
-    private CompletableFuture<Boolean> takeOver(MirrorReport last, long nowMillis) {
+    private CompletableFuture<Boolean> takeOver(MirrorReport last, long readMillis, long clockMillis) {
         boolean isSameFeed = last.feed() == context.feed().id();
+        long nowMillis = context.nowMillis();
         var first = new MirrorReport(
                 context.sourceId(),
                 last.prefix(),
@@ -156,13 +167,14 @@ public final class Mirror {
                 isSameFeed ? last.phase() : Phase.COPYING,
                 isSameFeed ? last.feed() : 0,
                 isSameFeed ? last.copiedThrough() : null,
-                last.asOfMillis(),
-                last.lagMillis(),
-                last.sweptMillis(),
-                last.problems());
+                context.wallMillis(),
+                last.lagMillis() + nowMillis - readMillis,
+                last.sweptMillis() + nowMillis - readMillis,
+                last.problems(),
+                last.evidence().at(clockMillis));
         return write(first).thenApply(isStored -> {
             if (isStored && !stopped) {
-                follower = new Follower(context, first, nowMillis, this::fail);
+                follower = new Follower(context, first, nowMillis, settings, this::fail);
             }
             return isStored;
         });

@@ -3,7 +3,6 @@ package io.streamlift.backup.mirror;
 import io.streamlift.feed.core.Driver;
 import io.streamlift.protocol.feed.FeedSetting;
 import java.util.UUID;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,7 +10,8 @@ import java.util.function.LongSupplier;
  *
  * @param driver that of the source's client
  * @param firstEpoch a new stream of the standby begins this far above the epoch of its source's last recovery
- * @param factorFor gives the factor of a new stream of the standby, from that of its source
+ * @param factor as in {@link Mirror.Options}
+ * @param sourceVersion the source's cluster version when the mirror started
  */
 record MirrorContext(
         Cluster source,
@@ -23,7 +23,14 @@ record MirrorContext(
         FeedSetting feed,
         int vouches,
         int firstEpoch,
-        IntUnaryOperator factorFor) {
+        int factor,
+        int sourceVersion,
+        StandbyWatch watch) {
+    /** The factor of a new stream of the standby, given that of its source. */
+    int factorFor(int theirs) {
+        return watch.factorFor(factor != 0 ? factor : theirs);
+    }
+
     long nowMillis() {
         return driver.clockMillis().getAsLong();
     }

@@ -7,6 +7,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.feed.Ticker;
 import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.StoredReport;
 import io.streamlift.protocol.stream.StreamName;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -24,6 +26,7 @@ import java.util.function.Function;
 public final class Mirrors {
     private static final long SETTINGS_SECONDS = 5;
     private static final int MAX_NOTES = 100;
+    private static final Duration WATCH_PERIOD = Duration.ofMillis(200);
 
     /** Is told how a mirror gets on. */
     public interface Observer {
@@ -44,6 +47,11 @@ public final class Mirrors {
         Ticker ticker = new Ticker(source);
         ScheduledExecutorService settings = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().factory());
+        SettingsSaver saver = new SettingsSaver(source, standby, options.prefix(), onceEach(sentence -> {
+            if (!settings.isShutdown()) {
+                observer.note(sentence);
+            }
+        }));
         try (Pacer fromSource = Pacer.fixed(0);
                 Pacer toStandby = Pacer.fixed(0)) {
             Mirror mirror = await(
@@ -54,13 +62,9 @@ public final class Mirrors {
                             ticker.driverOf(core),
                             System::currentTimeMillis,
                             options,
+                            saver::standing,
                             observer::reported));
-            Runnable save = savingSettings(source, standby, options.prefix(), sentence -> {
-                if (!settings.isShutdown()) {
-                    observer.note(sentence);
-                }
-            });
-            var _ = settings.scheduleWithFixedDelay(save, 0, SETTINGS_SECONDS, TimeUnit.SECONDS);
+            var _ = settings.scheduleWithFixedDelay(saver, 0, SETTINGS_SECONDS, TimeUnit.SECONDS);
             observer.started(() -> {
                 ClientHooks.onCore(source, _ -> mirror.stop());
                 mirror.ended().exceptionally(_ -> false).join();
@@ -72,17 +76,20 @@ public final class Mirrors {
         }
     }
 
-    /** The mirror's last report, with its lags as of now by this machine's clock, and how old it is. */
-    public record Status(MirrorReport report, long ageMillis) {}
-
-    public static Status status(StreamliftClient standby, Duration timeout) {
+    /** The mirror's last report. If its age is in doubt, this waits for the next, or until the mirror counts as stopped. */
+    public static StoredReport status(StreamliftClient standby, Duration timeout) {
         try (Pacer network = Pacer.fixed(0)) {
             var reports = new Reports(
                     Cluster.standby(new SocketLink(standby, network)).waiting(timeout.toMillis()),
                     new SecureRandom(),
                     System::currentTimeMillis);
-            Reports.Stored stored = await(standby, _ -> reports.last());
-            return new Status(stored.report(), stored.ageMillis());
+            StoredReport first = await(standby, _ -> reports.last());
+            StoredReport stored = first;
+            while (stored.isDoubtful() && stored.isRunning() && stored.end() == first.end()) {
+                LockSupport.parkNanos(WATCH_PERIOD.toNanos());
+                stored = await(standby, _ -> reports.last());
+            }
+            return stored;
         }
     }
 
@@ -122,20 +129,11 @@ public final class Mirrors {
         }
     }
 
-    /** Each sentence is told once. An outage is left to the lag. */
-    private static Runnable savingSettings(
-            StreamliftClient source, StreamliftClient standby, String prefix, Consumer<String> notes) {
+    private static Consumer<String> onceEach(Consumer<String> notes) {
         Set<String> told = ConcurrentHashMap.newKeySet();
-        Progress progress = new Progress(sentence -> {
+        return sentence -> {
             if (told.size() < MAX_NOTES && told.add(sentence)) {
                 notes.accept(sentence);
-            }
-        });
-        return () -> {
-            try {
-                MirroredSettings.save(source, standby, prefix, progress);
-            } catch (RuntimeException e) {
-                progress.note("Tokens, settings and defaults stay as they were last mirrored: " + e.getMessage());
             }
         };
     }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +40,15 @@ final class Pass {
 
     private static final int CHECKED_PER_MILLI = 1;
 
+    /** Bounds a sweep's checks of streams whose records agree, but for a first position that may have been raised by mistake. */
+    private static final int MAX_DOUBTED = 10_000;
+
     private final MirrorContext context;
     private final Streams streams;
     private final boolean isCopy;
     private final Walk walk;
+    private @Nullable StreamName doubtedAfter;
+    private int doubted;
     private long listedStreams;
     private long checkedStreams;
     private boolean stopped;
@@ -58,8 +64,11 @@ final class Pass {
         return new Pass(context, streams, true, after);
     }
 
-    static Pass sweep(MirrorContext context, Streams streams) {
-        return new Pass(context, streams, false, null);
+    /** It is given what the last sweep's {@link #doubtedAfter} gave. */
+    static Pass sweep(MirrorContext context, Streams streams, @Nullable StreamName doubtedAfter) {
+        Pass sweep = new Pass(context, streams, false, null);
+        sweep.doubtedAfter = doubtedAfter;
+        return sweep;
     }
 
     /** Ends with true once each stream has been checked or is among the problems. It waits out every failure that can pass. */
@@ -75,6 +84,12 @@ final class Pass {
     @Nullable
     StreamName doneThrough() {
         return walk.doneThrough();
+    }
+
+    /** The last doubted stream that it has checked, if it had no time for more. */
+    @Nullable
+    StreamName doubtedAfter() {
+        return doubted == MAX_DOUBTED ? doubtedAfter : null;
     }
 
     /** How long the next sweep is to wait after this one. */
@@ -108,7 +123,10 @@ final class Pass {
                 StreamRecord copy = held.get(each.stream());
                 // The feed announces nothing of an application's streams under its own prefix.
                 boolean isUnannounced = hasMetadata || FeedSetting.owns(each.stream());
-                if (copy == null || isUnannounced || !StandbyRecords.agree(each.record(), copy)) {
+                if (copy == null
+                        || isUnannounced
+                        || !StandbyRecords.agree(each.record(), copy)
+                        || takesUpDoubt(each, copy)) {
                     tasks.add(() -> check(each.stream(), hasMetadata));
                 }
             }
@@ -118,13 +136,31 @@ final class Pass {
         });
     }
 
+    /** Only the source's leader can say whether a limit has taken what the standby has deleted. It is asked once in each epoch. */
+    private boolean takesUpDoubt(StreamEntry source, StreamRecord copy) {
+        StreamName stream = source.stream();
+        if (!StandbyRecords.mayHaveDeletedMore(source.record(), copy)
+                || streams.hasSeen(stream, copy.epoch())
+                || doubted == MAX_DOUBTED
+                || (doubtedAfter != null && stream.compareTo(doubtedAfter) <= 0)) {
+            return false;
+        }
+        doubted++;
+        doubtedAfter = stream;
+        return true;
+    }
+
+    /** Those that have any in either cluster. */
     private CompletableFuture<Set<StreamName>> withMetadata(List<StreamEntry> listed) {
         var request = new AdminRequest.FindMetadata(
                 listed.stream().map(StreamEntry::stream).toList());
         return context.source()
                 .ask(request, RegistryReply.Streams.class)
-                .thenApply(found ->
-                        found.streams().stream().map(StreamEntry::stream).collect(Collectors.toSet()));
+                .thenCombine(
+                        context.standby().ask(request, RegistryReply.Streams.class),
+                        (theirs, own) -> Stream.concat(theirs.streams().stream(), own.streams().stream())
+                                .map(StreamEntry::stream)
+                                .collect(Collectors.toSet()));
     }
 
     private CompletableFuture<Map<StreamName, StreamRecord>> recordsOnStandby(

@@ -1,7 +1,11 @@
 package io.streamlift.backup.mirror;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.mirror.StoredReport;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.wire.MalformedException;
 import java.util.Optional;
@@ -12,21 +16,6 @@ import java.util.random.RandomGenerator;
 
 /** The standby's stream of reports. Each is appended at an expected position, so a process finds out when another has written one. */
 final class Reports {
-    /** A report with its lags as of now, the position after it, and how long ago it was stored. */
-    record Stored(MirrorReport report, long end, long ageMillis) {
-        static Stored of(StoredEvent event, long nowMillis) {
-            try {
-                return new Stored(
-                        MirrorReport.of(event, nowMillis),
-                        event.position() + 1,
-                        Math.max(0, nowMillis - event.timeMillis()));
-            } catch (MalformedException e) {
-                throw MirrorException.fatal(
-                        Standby.REPORTS + " does not end with a mirror's report: " + e.getMessage());
-            }
-        }
-    }
-
     private final Cluster standby;
     private final RandomGenerator random;
     private final LongSupplier timeOfDay;
@@ -37,13 +26,21 @@ final class Reports {
         this.random = random;
     }
 
-    CompletableFuture<Optional<Stored>> find() {
+    CompletableFuture<Optional<StoredReport>> find() {
         return standby.last(Standby.REPORTS)
-                .thenApply(last -> last.map(event -> Stored.of(event, timeOfDay.getAsLong())));
+                .thenCompose(last -> last.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : standby.survey(Standby.REPORTS, 0)
+                                .thenApply(state -> Optional.of(decode(last.get(), state))));
     }
 
-    CompletableFuture<Stored> last() {
+    CompletableFuture<StoredReport> last() {
         return find().thenApply(last -> last.orElseThrow(Reports::noStandby));
+    }
+
+    /** What the report for that position must have as its clock, if it is made from now on. */
+    CompletableFuture<Long> clockFor(long position) {
+        return standby.survey(Standby.REPORTS, 0).thenApply(state -> StoredReport.clockOf(state.ages(), position - 1));
     }
 
     /** Says whether it is stored. If not, another has taken that position. */
@@ -54,5 +51,13 @@ final class Reports {
 
     static MirrorException noStandby() {
         return MirrorException.fatal("this cluster is no mirror's standby. Name the one that `mirror run` copies to");
+    }
+
+    private StoredReport decode(StoredEvent event, Response.Surveyed state) {
+        try {
+            return StoredReport.of(event, state.ages(), timeOfDay.getAsLong());
+        } catch (MalformedException e) {
+            throw MirrorException.fatal(Standby.REPORTS + " does not end with a mirror's report: " + e.getMessage());
+        }
     }
 }

@@ -7,7 +7,6 @@ import io.streamlift.feed.core.Driver;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.ForcedRecovery;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.mirror.MirrorReport;
@@ -40,6 +39,8 @@ final class Setup {
     private final LongSupplier timeOfDay;
     private final Mirror.Options options;
     private final Reports reports;
+    private int sourceVersion;
+    private int standbyVersion;
 
     Setup(Link toSource, Link toStandby, Driver driver, LongSupplier timeOfDay, Mirror.Options options) {
         this.toSource = toSource;
@@ -63,9 +64,7 @@ final class Setup {
 
     private CompletableFuture<MirrorContext> run(ClusterView from, ClusterView to) {
         require(!from.cluster().equals(to.cluster()), "the source and the standby are the same cluster");
-        int nodes = (int) to.nodes().stream()
-                .filter(node -> node.state() != NodeInfo.State.RETIRED)
-                .count();
+        int nodes = StandbyWatch.nodesOf(to);
         require(
                 options.factor() <= nodes,
                 "the standby has too few nodes for factor " + options.factor() + "; add nodes, or give a lower one");
@@ -83,15 +82,18 @@ final class Setup {
                                 feed.setting(),
                                 feed.vouches(),
                                 mark.epoch(),
-                                theirs -> options.factor() != 0 ? options.factor() : Math.clamp(theirs, 1, nodes))));
+                                options.factor(),
+                                sourceVersion,
+                                new StandbyWatch(
+                                        Cluster.standby(toStandby), driver.clockMillis(), standbyVersion, to))));
     }
 
     /** The listing needs the right to read the whole prefix. */
     private CompletableFuture<RegistryReply.Feed> checkSource() {
         return source.list(options.prefix(), null)
-                .thenCompose(_ -> source.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class))
-                .thenCompose(versions -> {
-                    requireFourthVersion("source", versions);
+                .thenCompose(_ -> source.version())
+                .thenCompose(version -> {
+                    sourceVersion = requireFourthVersion("source", version);
                     return source.ask(new AdminRequest.GetFeed(), RegistryReply.Feed.class);
                 })
                 .thenCompose(feed -> {
@@ -105,11 +107,10 @@ final class Setup {
 
     /** Only the cluster's admin is told the lineage. */
     private CompletableFuture<?> checkStandby() {
-        return standby.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
-                .thenCompose(versions -> {
-                    requireFourthVersion("standby", versions);
-                    return standby.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class);
-                });
+        return standby.version().thenCompose(version -> {
+            standbyVersion = requireFourthVersion("standby", version);
+            return standby.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class);
+        });
     }
 
     private CompletableFuture<Boolean> claim(ClusterView from, ClusterView to, int factor) {
@@ -129,7 +130,8 @@ final class Setup {
                     timeOfDay.getAsLong(),
                     0,
                     0,
-                    List.of());
+                    List.of(),
+                    MirrorReport.Evidence.NONE);
             return requireEmpty(null)
                     .thenCompose(_ -> create(
                             new NewStream(Standby.REPORTS, factor, LAST_EVENT),
@@ -197,10 +199,11 @@ final class Setup {
         return standby.ask(new AdminRequest.CreateStreams(List.of(streams)), RegistryReply.Streams.class);
     }
 
-    private static void requireFourthVersion(String cluster, RegistryReply.Versions reply) {
+    private static int requireFourthVersion(String cluster, int version) {
         require(
-                reply.versions().cluster() >= ClusterVersion.FOURTH,
+                version >= ClusterVersion.FOURTH,
                 "the " + cluster + " needs cluster version 4. Upgrade it, and run `streamlift cluster finalize`");
+        return version;
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -24,6 +24,12 @@ final class StandbyRecords {
         return retention.maxAgeMillis() != Retention.UNLIMITED && retention.maxAgeMillis() <= HIDING_AGE_MILLIS;
     }
 
+    /** Whether the standby's first position has been raised beyond its source's, since the mirror created the stream. */
+    static boolean mayHaveDeletedMore(StreamRecord source, StreamRecord copy) {
+        return copy.retention().firstPosition() > source.retention().firstPosition()
+                && copy.epoch() > copy.recovery().epoch();
+    }
+
     /** Whether the records alone show nothing to be done. A limit may have raised the first position of either. */
     static boolean agree(StreamRecord source, StreamRecord copy) {
         Retention wanted = source.retention();

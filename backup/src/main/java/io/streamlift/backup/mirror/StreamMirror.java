@@ -25,6 +25,7 @@ import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,7 @@ final class StreamMirror {
 
     private final MirrorContext context;
     private final Creations creations;
+    private final PageBudget pages;
     private final StreamName name;
     private final StandbyStream copy;
     private final long firstKept;
@@ -86,9 +88,16 @@ final class StreamMirror {
 
     private List<Birth> births = List.of();
 
-    StreamMirror(MirrorContext context, Creations creations, StreamName name, StandbyStream copy, Goal goal) {
+    StreamMirror(
+            MirrorContext context,
+            Creations creations,
+            PageBudget pages,
+            StreamName name,
+            StandbyStream copy,
+            Goal goal) {
         this.context = context;
         this.creations = creations;
+        this.pages = pages;
         this.name = name;
         this.copy = copy;
         firstKept = goal.firstKept();
@@ -139,7 +148,10 @@ final class StreamMirror {
         if (pace != Pace.NONE && before == null) {
             return again(survey());
         }
-        return read(before).thenCompose(page -> survey().thenCompose(state -> compare(before, page, state)));
+        Supplier<CompletableFuture<Boolean>> copyPage =
+                () -> read(before).thenCompose(page -> survey().thenCompose(state -> compare(before, page, state)));
+        // The feed bounds its own news, which must not wait behind history.
+        return pace == Pace.NONE ? copyPage.get() : pages.holding(estimatedPageBytes(before), copyPage);
     }
 
     private CompletableFuture<Boolean> begin(Response.Surveyed state) {
@@ -156,8 +168,7 @@ final class StreamMirror {
                 state.firstPosition() == state.nextPosition() && kept.firstPosition() < state.firstPosition();
         ForcedRecovery recovery =
                 StandbyRecords.recoveryFor(record, record.recovery().epoch() + context.firstEpoch(), goneIdsOf(state));
-        int factor = context.factorFor()
-                .applyAsInt(Math.max(record.factor(), record.next().size()));
+        int factor = context.factorFor(Math.max(record.factor(), record.next().size()));
         Retention retention = kept.from(state.firstPosition() - (hasOnlyExpired ? 1 : 0));
         // Every set of metadata makes an epoch.
         wantsMetadata |= record.epoch() > 1 && !retention.keepsEverything();
@@ -165,15 +176,29 @@ final class StreamMirror {
         return again(copy.create(creations, new NewStream(name, factor, retention, recovery)));
     }
 
-    private CompletableFuture<Response.Page> read(Response.@Nullable Surveyed before) {
-        long from = copy.end() - (copy.last() == null ? 0 : 1);
-        int limit = pace == Pace.NONE ? FIRST_READ_EVENTS : Limits.MAX_READ_EVENTS;
+    private long readFrom() {
+        return copy.end() - (copy.last() == null ? 0 : 1);
+    }
+
+    private int readLimit() {
+        return pace == Pace.NONE ? FIRST_READ_EVENTS : Limits.MAX_READ_EVENTS;
+    }
+
+    private int estimatedPageBytes(Response.@Nullable Surveyed before) {
+        if (readsLarge) {
+            return Limits.MAX_APPEND_BYTES;
+        }
         long estimate = before == null
                 ? GUESSED_PAGE_BYTES
-                : Math.clamp(before.nextPosition() - from, 1, limit) * (long) PageCursor.eventBytesOf(before);
+                : Math.clamp(before.nextPosition() - readFrom(), 1, readLimit())
+                        * (long) PageCursor.eventBytesOf(before);
+        return (int) Math.min(estimate, Limits.PAGE_BYTES);
+    }
+
+    private CompletableFuture<Response.Page> read(Response.@Nullable Surveyed before) {
         return (readsLarge
-                        ? source().readLarge(name, from)
-                        : source().read(name, from, limit, (int) Math.min(estimate, Limits.PAGE_BYTES)))
+                        ? source().readLarge(name, readFrom())
+                        : source().read(name, readFrom(), readLimit(), estimatedPageBytes(before)))
                 .thenApply(page -> {
                     largestPageBytes = Math.max(largestPageBytes, page.events().sizeBytes());
                     return page;
@@ -294,19 +319,36 @@ final class StreamMirror {
         if (copy.end() < goalEnd) {
             return completedFuture(false);
         }
+        ForcedRecovery theirs = state.record().recovery();
+        if (!theirs.isStandby() && theirs.isUnfinishedAt(state.nextPosition())) {
+            throw MirrorException.passing(
+                    "its restore at the source has not finished, and has got to position " + state.nextPosition());
+        }
         return then(wantsMetadata ? copyMetadata() : completedFuture(true), () -> requireAllKept(state));
     }
 
     private CompletableFuture<Boolean> copyMetadata() {
         return metadataIn(source()).thenCompose(wanted -> {
             StreamMetadata latest = wanted.latest();
-            if (latest == null) {
-                return completedFuture(true);
+            return metadataIn(standby()).thenCompose(held -> {
+                if (Objects.equals(latest, held.latest())) {
+                    return completedFuture(true);
+                }
+                if (latest == null) {
+                    return requireNoMetadataYet();
+                }
+                return copy.change(standby(), new RetentionChange(0, null, false).with(latest));
+            });
+        });
+    }
+
+    /** Metadata cannot be removed. The source is asked again, since another mirror may just have brought its first. */
+    private CompletableFuture<Boolean> requireNoMetadataYet() {
+        return metadataIn(source()).thenApply(wanted -> {
+            if (wanted.latest() == null) {
+                throw MirrorException.diverged("the standby has been given metadata, and the source has none");
             }
-            return metadataIn(standby())
-                    .thenCompose(held -> latest.equals(held.latest())
-                            ? completedFuture(true)
-                            : copy.change(standby(), new RetentionChange(0, null, false).with(latest)));
+            return false;
         });
     }
 

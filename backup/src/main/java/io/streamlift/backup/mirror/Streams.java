@@ -5,6 +5,7 @@ import io.streamlift.backup.mirror.StreamMirror.Goal;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.MirrorReport.Problem;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,10 @@ final class Streams {
     /** Each takes about 400 bytes. One that is not remembered costs the standby two more calls. */
     private static final int MAX_REMEMBERED = 250_000;
 
+    /** Of each kind. A report names far fewer, but each that is noted leaves room for a stream that can be copied. */
+    private static final int MAX_NOTED = 100_000;
+
+    private static final int MAX_RETRIES_AT_ONCE = 2 * MirrorReport.MAX_PROBLEMS;
     private static final int MAX_REASON_CHARS = 300;
 
     /**
@@ -37,6 +42,13 @@ final class Streams {
     private final LinkedHashMap<StreamName, StandbyStream> remembered = new LinkedHashMap<>();
     private final Map<StreamName, Problem> waiting = new TreeMap<>();
     private final Map<StreamName, Problem> diverged = new TreeMap<>();
+    private final PageBudget pages = new PageBudget();
+
+    /** The problems that this round of retries has yet to begin. */
+    private final ArrayDeque<StreamName> toRetry = new ArrayDeque<>();
+
+    private int retrying;
+    private boolean beginningRetries;
 
     Streams(MirrorContext context, List<Problem> earlier, Consumer<Throwable> fatal) {
         this.context = context;
@@ -55,22 +67,63 @@ final class Streams {
         return inTurn(stream, Goal.everything(withMetadata, pace), true);
     }
 
+    /** Begins a round of retries, unless the last has yet to begin all of its own. */
     void checkProblems() {
-        problems().stream()
-                .map(Problem::stream)
-                .filter(stream -> !underWay.containsKey(stream))
-                .forEach(stream -> {
-                    var _ = check(stream, true, Pace.NETWORK);
-                });
+        if (toRetry.isEmpty()) {
+            toRetry.addAll(diverged.keySet());
+            toRetry.addAll(waiting.keySet());
+            beginRetries();
+        }
     }
 
+    /** Begins no more retries. */
+    void stop() {
+        toRetry.clear();
+    }
+
+    /** As many as a report names. */
     List<Problem> problems() {
-        return Stream.concat(diverged.values().stream(), waiting.values().stream())
+        return Stream.of(diverged, waiting)
+                .flatMap(kind -> kind.values().stream().limit(MirrorReport.MAX_PROBLEMS))
                 .toList();
     }
 
     boolean hasWaiting() {
         return !waiting.isEmpty();
+    }
+
+    /** Whether more streams wait than a report names. */
+    boolean hasUnnamedProblems() {
+        return waiting.size() > MirrorReport.MAX_PROBLEMS;
+    }
+
+    /** Whether the last attempt ended well, with the standby's record in that epoch. */
+    boolean hasSeen(StreamName stream, int epoch) {
+        StandbyStream copy = remembered.get(stream);
+        return copy != null && copy.record().epoch() == epoch;
+    }
+
+    private boolean isProblem(StreamName stream) {
+        return waiting.containsKey(stream) || diverged.containsKey(stream);
+    }
+
+    private void beginRetries() {
+        // A retry may end at once, and so come back here.
+        if (beginningRetries) {
+            return;
+        }
+        beginningRetries = true;
+        while (retrying < MAX_RETRIES_AT_ONCE && !toRetry.isEmpty()) {
+            StreamName stream = toRetry.remove();
+            if (isProblem(stream) && !underWay.containsKey(stream)) {
+                retrying++;
+                var _ = check(stream, true, Pace.NETWORK).thenRun(() -> {
+                    retrying--;
+                    beginRetries();
+                });
+            }
+        }
+        beginningRetries = false;
     }
 
     private CompletableFuture<Outcome> inTurn(StreamName stream, Goal goal, boolean afresh) {
@@ -88,9 +141,8 @@ final class Streams {
         StandbyStream known = remembered.remove(stream);
         StandbyStream copy = known == null || afresh ? new StandbyStream(stream) : known;
         // Its success ends the problem, so it must do all that the attempt which failed was to do.
-        Goal goal =
-                waiting.containsKey(stream) ? new Goal(Long.MAX_VALUE, asked.firstKept(), true, asked.pace()) : asked;
-        StreamMirror mirror = new StreamMirror(context, creations, stream, copy, goal);
+        Goal goal = isProblem(stream) ? new Goal(Long.MAX_VALUE, asked.firstKept(), true, asked.pace()) : asked;
+        StreamMirror mirror = new StreamMirror(context, creations, pages, stream, copy, goal);
         var _ = mirror.run().whenComplete((_, failure) -> {
             underWay.remove(stream, outcome);
             if (failure == null) {
@@ -135,7 +187,7 @@ final class Streams {
     }
 
     private static boolean note(Map<StreamName, Problem> problems, Problem problem) {
-        boolean hasRoom = problems.size() < MirrorReport.MAX_PROBLEMS || problems.containsKey(problem.stream());
+        boolean hasRoom = problems.size() < MAX_NOTED || problems.containsKey(problem.stream());
         if (hasRoom) {
             problems.put(problem.stream(), problem);
         }

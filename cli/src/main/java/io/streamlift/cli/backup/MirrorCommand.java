@@ -7,6 +7,7 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.StoredReport;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +33,7 @@ public final class MirrorCommand {
             header = "Ask a standby how far it is behind its source.",
             exitCodeListHeading = "%nExit codes:%n",
             exitCodeList = {
-                "0:the mirror runs, has copied all streams, is within --max-lag and names no stream; or the standby has been promoted",
+                "0:the mirror runs, has copied all streams, is within --max-lag and names no stream or fault; or the standby has been promoted",
                 "1:anything else"
             })
     int status(
@@ -46,14 +47,15 @@ public final class MirrorCommand {
             @Mixin Output output) {
         long maxLagMillis = Durations.millis("--max-lag", maxLag);
         try (Session session = target.connect()) {
-            Mirrors.Status status = Mirrors.status(session.client(), target.timeout());
+            StoredReport status = Mirrors.status(session.client(), target.timeout());
             MirrorReport report = status.report();
-            MirrorView view = MirrorView.of(report, status.ageMillis());
+            MirrorView view = MirrorView.of(report, status.isRunning());
             output.print(view, view.text());
             boolean follows = report.phase() == MirrorReport.Phase.FOLLOWING
                     && view.running()
                     && report.lagMillis() <= maxLagMillis
-                    && report.problems().isEmpty();
+                    && report.problems().isEmpty()
+                    && view.faults().isEmpty();
             return follows || report.phase() == MirrorReport.Phase.PROMOTED ? 0 : 1;
         }
     }
@@ -79,7 +81,7 @@ public final class MirrorCommand {
                 Session session = target.connect()) {
             last = Mirrors.promote(session.client(), target.timeout(), acceptsIncomplete, report.progress());
         }
-        MirrorView view = MirrorView.of(last, Long.MAX_VALUE);
+        MirrorView view = MirrorView.of(last, false);
         Progress.Counts counts = report.progress().counts();
         view.problemLines().forEach(output::warn);
         output.print(

@@ -157,11 +157,13 @@ final class MirrorRunCommand implements Runnable {
             }
             seen = report;
             silentSeconds = 0;
-            String now = report.phase() + " " + report.count(true) + " " + (report.count(false) > 0);
+            String now = report.phase() + " " + report.count(true) + " " + (report.count(false) > 0) + " "
+                    + report.evidence().faults().size() + " "
+                    + report.evidence().holdUp().isEmpty();
             if (!now.equals(standing) || ++secondsSinceLine >= SECONDS_BETWEEN_LINES) {
                 standing = now;
                 secondsSinceLine = 0;
-                MirrorView view = MirrorView.of(report, 0);
+                MirrorView view = MirrorView.of(report, true);
                 output.print(view, view.text());
             }
         }

@@ -17,25 +17,29 @@ record MirrorView(
         double sweepLagSeconds,
         @Nullable String copiedThrough,
         List<Problem> diverged,
-        List<Problem> waiting) {
-    /** A mirror reports twice a second. */
-    private static final long SILENT_MILLIS = 10_000;
-
+        List<Problem> waiting,
+        List<String> faults,
+        @Nullable String heldUp,
+        boolean lagIsFromFeed) {
     private static final String STOPPED = "The mirror is NOT RUNNING, or cannot reach this cluster. ";
 
     record Problem(String stream, String reason) {}
 
-    static MirrorView of(MirrorReport report, long ageMillis) {
+    static MirrorView of(MirrorReport report, boolean running) {
+        MirrorReport.Evidence evidence = report.evidence();
         return new MirrorView(
                 Output.word(report.phase()),
-                report.phase().isMirroring() && ageMillis < SILENT_MILLIS,
+                running,
                 report.source().toString(),
                 report.prefix(),
                 report.lagMillis() / 1e3,
                 report.sweptMillis() / 1e3,
                 report.copiedThrough() == null ? null : report.copiedThrough().toString(),
                 problemsOf(report, true),
-                problemsOf(report, false));
+                problemsOf(report, false),
+                evidence.faults(),
+                evidence.holdUp().isEmpty() ? null : evidence.holdUp(),
+                !evidence.asksNodes());
     }
 
     String text() {
@@ -56,11 +60,15 @@ record MirrorView(
 
     String lags(String verb) {
         return "The lag " + verb + " " + inWords(lagSeconds) + " for events and deletions, and "
-                + inWords(sweepLagSeconds) + " for limits and metadata.";
+                + inWords(sweepLagSeconds) + " for limits, metadata and tokens."
+                + (heldUp == null ? "" : " It grew because " + heldUp + ".")
+                + (lagIsFromFeed
+                        ? " It counts only from the source's feed, until the source and the mirror are upgraded."
+                        : "");
     }
 
     List<String> problemLines() {
-        List<String> lines = new ArrayList<>();
+        List<String> lines = new ArrayList<>(faults);
         diverged.forEach(each -> lines.add(each.stream() + " has DIVERGED: " + each.reason()));
         waiting.forEach(each -> lines.add(each.stream() + " is behind: " + each.reason()));
         if (Math.max(diverged.size(), waiting.size()) >= MirrorReport.MAX_PROBLEMS) {

@@ -253,7 +253,11 @@ public final class Authenticator {
             } else {
                 // A recovery is for the admin of the whole cluster, which this caller is not.
                 boolean recovers = request instanceof Request.Restore || request instanceof Request.ReadCopy;
-                StreamName stream = request instanceof Request.ForStream about && !recovers ? about.stream() : null;
+                StreamName stream = switch (request) {
+                    case Request.ForStream about when !recovers -> about.stream();
+                    case Request.AskFeedLag ask -> ask.feed().partition(0);
+                    default -> null;
+                };
                 // A diagnosis asks each node how far its copy has come.
                 if (stream != null
                         && (caller.may(needed, stream)
@@ -319,6 +323,7 @@ public final class Authenticator {
             case Request.Read _, Request.Subscribe _, Request.Credit _, Request.Unsubscribe _, Request.Inspect _ ->
                 Right.READ;
             case Request.Retain retain when retain.ifEpoch() == Request.Retain.ONLY_ASK -> Right.READ;
+            case Request.AskFeedLag _ -> Right.READ;
             case Request.Ping _, Request.FetchView _, Request.Deadline _ -> null;
             default -> Right.ADMIN;
         };

@@ -54,7 +54,7 @@ public final class FeedSource {
         }
         collectedMillis = shard.nowMillis();
         confirmed.forEach(confirmation -> confirm(feed, confirmation));
-        for (StreamName stream : shard.feedOutbox.take(most - ready.size() - loading)) {
+        for (StreamName stream : shard.feedOutbox.take(most - ready.size() - loading, collectedMillis)) {
             prepare(feed, stream);
         }
         List<Notice.Offer> offers = List.copyOf(ready);
@@ -65,14 +65,28 @@ public final class FeedSource {
 
     /** Sees to a replica that owed a notice when it was sealed. */
     void settle(ReplicaState sealed, Runnable done) {
-        StreamName stream = sealed.stream();
+        // What has changed since will be sealed again, and a later sweep judges that.
+        prompt(sealed, shard.cache.isDirty(sealed.stream()), done);
+    }
+
+    /** Sees to a replica that owes a notice now. */
+    void prompt(ReplicaState state, Runnable done) {
+        prompt(state, false, done);
+    }
+
+    /** Whether the replica owes a notice to the present feed. */
+    boolean isOwedBy(ReplicaState state) {
+        return state.owesNotice() && isCurrent(state.announced().feed());
+    }
+
+    private void prompt(ReplicaState state, boolean isOutdated, Runnable done) {
+        StreamName stream = state.stream();
         boolean collecting = collectedMillis > shard.nowMillis() - COLLECTOR_GONE_MILLIS;
-        if (collecting && sealed.announced().awaitsRecovery()) {
+        if (collecting && state.announced().awaitsRecovery()) {
             shard.records.refresh(stream);
         }
-        boolean wanted = !isCurrent(sealed.announced().feed()) || (collecting && canBeLed(sealed.record()));
-        // What has changed since will be sealed again, and a later sweep judges that.
-        if (!wanted || shard.cache.isDirty(stream)) {
+        boolean wanted = !isCurrent(state.announced().feed()) || (collecting && canBeLed(state.record()));
+        if (!wanted || isOutdated) {
             done.run();
             return;
         }
@@ -105,6 +119,7 @@ public final class FeedSource {
 
     private void confirm(long feed, Notice.Confirmation confirmation) {
         StreamName stream = confirmation.notice().stream();
+        shard.feedOutbox.confirmed(confirmation.notice());
         int row = shard.rows.peek(stream);
         if (row != RowTable.NONE) {
             shard.rows.confirm(row, confirmation);
@@ -141,6 +156,7 @@ public final class FeedSource {
     }
 
     private void addOffer(Notice notice, Ballot lastBallot, StreamRecord record) {
+        shard.feedOutbox.offered(notice);
         ready.add(new Notice.Offer(new Notice.Confirmation(notice, Announced.fingerprint(lastBallot)), record.nodes()));
     }
 

@@ -2,6 +2,7 @@ package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Erasure;
@@ -312,6 +313,14 @@ public sealed interface Request {
     record Collect(long id, long feed, List<Notice.Confirmation> confirmed) implements Request {
         public static final int MAX_CONFIRMED = 16_384;
     }
+
+    /**
+     * Asks this very node how old the news can be that it has and the feed lacks. Answered by {@code FeedLag}. It needs the fifth cluster
+     * version, and the right to read the feed's partitions.
+     *
+     * @param audit whether the node is to begin an audit of all its replicas, unless one is under way
+     */
+    record AskFeedLag(long id, FeedSetting feed, boolean audit) implements Request {}
 
     /**
      * An HTTP request about a set of tails or a worker of this very node, which a balancer has sent to another. It is judged by its own

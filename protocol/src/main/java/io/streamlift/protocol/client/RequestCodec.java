@@ -3,6 +3,7 @@ package io.streamlift.protocol.client;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request.Retain.Intent;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
@@ -51,6 +52,7 @@ final class RequestCodec {
     private static final int ASK_VERSION = 64;
     private static final int COLLECT = 70;
     private static final int FORWARD = 80;
+    private static final int ASK_FEED_LAG = 108;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -165,6 +167,10 @@ final class RequestCodec {
             writeHead(COLLECT, collect, out);
             out.varint(collect.feed());
             out.list(collect.confirmed(), Notice.Confirmation::write);
+        } else if (request instanceof Request.AskFeedLag ask) {
+            writeHead(ASK_FEED_LAG, ask, out);
+            ask.feed().write(out);
+            out.bool(ask.audit());
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -232,6 +238,7 @@ final class RequestCodec {
             case ASK_VERSION -> new Request.AskVersion(id);
             case FORWARD -> new Request.Forward(id, in.string(), in.string(), in.string(), in.bytes());
             case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice.Confirmation::read));
+            case ASK_FEED_LAG -> new Request.AskFeedLag(id, FeedSetting.read(in), in.bool());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

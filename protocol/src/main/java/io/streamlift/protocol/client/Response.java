@@ -254,6 +254,18 @@ public sealed interface Response {
         public static final int MAX_OFFERS = 4_096;
     }
 
+    /**
+     * What one node knows of news that the feed's partitions lack. Each figure says how long ago a moment was, by the node's own timer.
+     *
+     * @param offeredMillis the partitions have all that it committed as a leader before then, unless it has dropped that
+     * @param droppedMillis it may have dropped news then, or have learnt that another node did so for good. A start counts
+     * @param auditedMillis the partitions have all that any of its replicas held then; or {@link #NEVER}
+     */
+    record FeedLag(long id, long viewVersion, long offeredMillis, long droppedMillis, long auditedMillis)
+            implements Response {
+        public static final long NEVER = Long.MAX_VALUE / 2;
+    }
+
     record Pong(long id, long viewVersion) implements Response {}
 
     record View(long id, ClusterView view) implements Response {}

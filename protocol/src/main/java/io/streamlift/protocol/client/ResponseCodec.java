@@ -44,6 +44,7 @@ final class ResponseCodec {
     private static final int VERSION = 64;
     private static final int COLLECTED = 70;
     private static final int FORWARDED = 80;
+    private static final int FEED_LAG = 108;
 
     /** A window has flags in place of an id. Clients that know none read past them, whereas a new field would stop them. */
     private static final int DEMOTED = 1;
@@ -136,6 +137,12 @@ final class ResponseCodec {
         } else if (response instanceof Response.Collected collected) {
             writeHead(COLLECTED, response, out);
             out.list(collected.offers(), Notice.Offer::write);
+        } else if (response instanceof Response.FeedLag lag) {
+            writeHead(FEED_LAG, response, out);
+            out.varint(lag.viewVersion());
+            out.varint(lag.offeredMillis());
+            out.varint(lag.droppedMillis());
+            out.varint(lag.auditedMillis());
         } else if (response instanceof Response.HeldEvents held) {
             writeHead(HELD_EVENTS, response, out);
             out.bytes(held.runs());
@@ -227,6 +234,7 @@ final class ResponseCodec {
             case WIPED -> new Response.Wiped(id, in.varlong(), in.varlong(), in.string(), in.varint(), in.varint());
             case VERSION -> new Response.Version(id, in.varint());
             case COLLECTED -> new Response.Collected(id, in.list(Notice.Offer::read));
+            case FEED_LAG -> new Response.FeedLag(id, in.varlong(), in.varlong(), in.varlong(), in.varlong());
             case FORWARDED -> new Response.Forwarded(id, in.varint(), in.list(WireReader::string), in.bytes());
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());

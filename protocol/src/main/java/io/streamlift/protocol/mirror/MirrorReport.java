@@ -1,7 +1,6 @@
 package io.streamlift.protocol.mirror;
 
 import io.streamlift.protocol.stream.Event;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
@@ -18,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param process the one that wrote it
  * @param feed the id of the source's feed in which the group is known to exist, or 0
  * @param copiedThrough while it copies, the last of the streams that have all been copied or are among the problems
- * @param asOfMillis the time of day at which the two lags held
- * @param lagMillis the standby had all the news that the source's feed had stored this long before
- * @param sweptMillis the same for what the feed does not announce: limits, metadata and streams without events
+ * @param asOfMillis the writer's time of day at which the two lags held
+ * @param lagMillis the standby had all the events and deletions that the source had acknowledged this long before
+ * @param sweptMillis the same for what the feed does not announce: limits, metadata, streams without events, tokens and settings
  */
 public record MirrorReport(
         UUID source,
@@ -33,7 +32,8 @@ public record MirrorReport(
         long asOfMillis,
         long lagMillis,
         long sweptMillis,
-        List<Problem> problems) {
+        List<Problem> problems,
+        Evidence evidence) {
     /** Of each kind. */
     public static final int MAX_PROBLEMS = 100;
 
@@ -69,7 +69,37 @@ public record MirrorReport(
         }
     }
 
-    private static MirrorReport of(Event event) {
+    /**
+     * What the lags rest on. It comes last in a report, so the fourth release neither writes nor reads it.
+     *
+     * @param clockMillis what {@link StoredReport#clockOf} gave for the report before this one, just before this was made; or 0
+     * @param vouches the standby's count of vouches when the last copy began
+     * @param asksNodes whether the source's nodes can say what their feed lacks. If not, the lag leaves out the time that news takes to reach it
+     * @param holdUp which nodes of the source keep the lag from falling, or empty
+     * @param faults what would go wrong with a promotion, besides the problems of streams
+     */
+    public record Evidence(long clockMillis, long vouches, boolean asksNodes, String holdUp, List<String> faults) {
+        public static final Evidence NONE = new Evidence(0, 0, false, "", List.of());
+
+        static Evidence read(WireReader in) {
+            return new Evidence(in.fixed64(), in.varlong(), in.bool(), in.string(), in.list(WireReader::string));
+        }
+
+        void write(WireWriter out) {
+            out.fixed64(clockMillis);
+            out.varint(vouches);
+            out.bool(asksNodes);
+            out.string(holdUp);
+            out.list(faults, (fault, to) -> to.string(fault));
+        }
+
+        public Evidence at(long newClockMillis) {
+            return new Evidence(newClockMillis, vouches, asksNodes, holdUp, faults);
+        }
+    }
+
+    /** Throws {@link MalformedException} for any other event. */
+    static MirrorReport of(Event event) {
         if (!event.type().equals(TYPE)) {
             throw new MalformedException("an event of the type '" + event.type() + "'");
         }
@@ -85,7 +115,8 @@ public record MirrorReport(
                 in.varlong(),
                 in.varlong(),
                 in.varlong(),
-                in.list(Problem::read));
+                in.list(Problem::read),
+                in.hasMore() ? Evidence.read(in) : Evidence.NONE);
     }
 
     public Event toEvent(UUID id) {
@@ -104,24 +135,15 @@ public record MirrorReport(
         out.varint(lagMillis);
         out.varint(sweptMillis);
         out.list(problems, Problem::write);
+        evidence.write(out);
         return new Event(id, TYPE, new byte[0], out.toByteArray(), false);
-    }
-
-    /**
-     * The report that the event has, with its lags as they are by now if no other has come. The earlier of the writer's time and the event's
-     * counts, so neither a write that was held up nor a fast clock hides any lag. Throws {@link MalformedException} for any other event.
-     */
-    public static MirrorReport of(StoredEvent stored, long nowMillis) {
-        MirrorReport last = of(stored.event());
-        long ageMillis = Math.max(0, nowMillis - Math.min(last.asOfMillis, stored.timeMillis()));
-        return last.with(last.phase, nowMillis, last.phase.isMirroring() ? ageMillis : 0);
     }
 
     public MirrorReport in(Phase next) {
         return with(next, asOfMillis, 0);
     }
 
-    private MirrorReport with(Phase next, long nowMillis, long moreMillis) {
+    MirrorReport with(Phase next, long nowMillis, long moreMillis) {
         return new MirrorReport(
                 source,
                 prefix,
@@ -133,7 +155,8 @@ public record MirrorReport(
                 nowMillis,
                 lagMillis + moreMillis,
                 sweptMillis + moreMillis,
-                problems);
+                problems,
+                evidence);
     }
 
     public long count(boolean diverged) {

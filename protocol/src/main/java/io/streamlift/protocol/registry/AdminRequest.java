@@ -449,6 +449,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Lineage}. Needs the fourth cluster version. */
     record GetLineage() implements AdminRequest {}
 
+    /** Answered {@code Vouches}. Needs the fifth cluster version. */
+    record CountVouches() implements AdminRequest {}
+
     /** Whether its answer is a whole table, which can be a hundred thousand times as large as the request. */
     default boolean listsTable() {
         return this instanceof Status

@@ -26,9 +26,15 @@ final class RebuildCodec {
                     STEPS.write(rebuild.step(), out);
                 });
         codec.add(113, AdminRequest.GetLineage.class, in -> new AdminRequest.GetLineage(), (get, out) -> {});
+        codec.add(72, AdminRequest.CountVouches.class, in -> new AdminRequest.CountVouches(), (count, out) -> {});
     }
 
     static void addRepliesTo(Union<RegistryReply> codec) {
+        codec.add(
+                72,
+                RegistryReply.Vouches.class,
+                in -> new RegistryReply.Vouches(in.varlong()),
+                (vouches, out) -> out.varint(vouches.count()));
         codec.add(
                 113,
                 RegistryReply.Lineage.class,

@@ -3,7 +3,7 @@ package io.streamlift.registry.table;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.stream.StreamName;
 
-/** The setting of the feed of all streams. It has no row until the feed is first enabled. */
+/** The setting of the feed of all streams, and the counts of vouches. It has no row until one of those is first changed. */
 public final class FeedTable {
     private static final int VOUCHES_PER_REGISTRY = 1_000_000;
     private static final int MAX_REBUILDS = 2_000;
@@ -12,11 +12,15 @@ public final class FeedTable {
     private FeedSetting setting = FeedSetting.NEVER;
     private int vouches;
 
+    /** With the feed on or off, from the fifth version on. */
+    private int allVouches;
+
     FeedTable(Meta meta) {
         this.meta = meta;
         meta.load(Meta.Kind.FEED, in -> {
             setting = FeedSetting.read(in);
             vouches = in.varint();
+            allVouches = in.hasMore() ? in.varint() : 0;
         });
     }
 
@@ -43,6 +47,17 @@ public final class FeedTable {
         }
     }
 
+    /** P12: a standby's mirror must learn of a vouch too, and the standby need have no feed. */
+    public void noteVouchForMirrors() {
+        allVouches++;
+        save();
+    }
+
+    /** It differs after each vouch, and after each rebuild. */
+    public long vouchesForMirrors(int rebuildsSoFar) {
+        return (long) rebuildsSoFar * VOUCHES_PER_REGISTRY + allVouches;
+    }
+
     /** A rebuild takes the operator's word for every disk too. The lost registry's count is not known, so this leaps beyond it. */
     public void noteRebuild(int rebuildsSoFar) {
         if (setting.isOn()) {
@@ -60,6 +75,9 @@ public final class FeedTable {
         meta.put(Meta.key(Meta.Kind.FEED, 0), out -> {
             setting.write(out);
             out.varint(vouches);
+            if (allVouches > 0) {
+                out.varint(allVouches);
+            }
         });
     }
 }

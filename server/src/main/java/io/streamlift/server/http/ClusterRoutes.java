@@ -12,6 +12,7 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.mirror.StoredReport;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -182,12 +183,16 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
 
     /** Empty unless this cluster is a standby, and its last report can be read in time. */
     private CompletableFuture<Optional<MirrorReport>> mirrorReport() {
-        return client.withDeadline(FEED_DEADLINE)
-                .readBackward(Standby.REPORTS.toString(), StreamliftClient.END, 1)
-                .thenApply(last -> last.stream()
-                        .map(stored -> MirrorReport.of(stored, System.currentTimeMillis()))
-                        .filter(mirror -> mirror.phase().isMirroring())
-                        .findFirst())
+        StreamliftClient asker = client.withDeadline(FEED_DEADLINE);
+        return asker.readBackward(Standby.REPORTS.toString(), StreamliftClient.END, 1)
+                .thenCompose(last -> last.isEmpty()
+                        ? CompletableFuture.completedFuture(Optional.<MirrorReport>empty())
+                        : asker.transfer(Standby.REPORTS)
+                                .survey()
+                                .thenApply(state -> Optional.of(
+                                        StoredReport.of(last.getFirst(), state.ages(), System.currentTimeMillis())
+                                                .report())))
+                .thenApply(report -> report.filter(mirror -> mirror.phase().isMirroring()))
                 .exceptionally(_ -> Optional.empty());
     }
 

@@ -179,11 +179,11 @@ public final class ClusterMetrics {
     private static void addMirror(Exposition out, MirrorReport report) {
         out.value(
                 PREFIX + "mirror_lag_seconds",
-                "How long ago the source's feed last had no news that this standby lacks. It grows while the mirror is down.",
+                "This standby is known to have every event and deletion that the source had acknowledged this long ago.",
                 report.lagMillis() / 1e3);
         out.value(
                 PREFIX + "mirror_sweep_lag_seconds",
-                "The same for limits, metadata and streams without events, which the feed does not announce.",
+                "The same for limits, metadata, tokens and streams without events, which the feed does not announce.",
                 report.sweptMillis() / 1e3);
         out.value(
                 PREFIX + "mirror_copying",

@@ -48,6 +48,7 @@ final class MirrorProcess {
                         driver,
                         clusters::wallMillis,
                         new Mirror.Options(prefix, 0, TIMEOUT_MILLIS),
+                        () -> clusters.settings,
                         _ -> {}))
                 .thenCompose(Mirror::ended);
     }

@@ -48,9 +48,6 @@ class MirrorStormTest {
     private static final class Storms {
         private static final int MAX_STREAMS = 24;
 
-        /** How long news may take to reach the feed while the source has no fault. The lag leaves that out. */
-        private static final long FEED_MILLIS = 1_500;
-
         private final TwoClusters clusters;
         private final Dice dice;
         private final boolean sourceFails;
@@ -81,8 +78,7 @@ class MirrorStormTest {
             writing = false;
             heal();
             clusters.eventually(() -> streams.stream().allMatch(MirroredStream::isIdle));
-            // A leader that has crashed may owe the feed its last events for half a minute.
-            runFor(sourceFails ? ofSeconds(35) : TwoClusters.LONGEST_DELAY);
+            runFor(TwoClusters.LONGEST_DELAY);
             clusters.awaitCaughtUp();
             assertThat(clusters.report().problems()).isEmpty();
             assertThat(contents(clusters.standby)).isEqualTo(contents(clusters.source));
@@ -206,11 +202,11 @@ class MirrorStormTest {
                 return;
             }
             MirroredStream stream = dice.pick(streams);
+            long askedMillis = clusters.wallMillis();
             var _ = clusters.askForReport()
                     .thenCompose(report -> {
-                        long promisedMillis = report.filter(
-                                        last -> !sourceFails && last.phase() == MirrorReport.Phase.FOLLOWING)
-                                .map(last -> clusters.wallMillis() - last.lagMillis() - FEED_MILLIS)
+                        long promisedMillis = report.filter(last -> last.phase() == MirrorReport.Phase.FOLLOWING)
+                                .map(last -> askedMillis - last.lagMillis())
                                 .orElse(0L);
                         return TwoClusters.read(clusters.standby, stream.name)
                                 .thenAccept(shown ->

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import static io.streamlift.sim.cluster.TwoClusters.retain;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -19,7 +20,6 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Wire;
 import java.util.List;
@@ -155,19 +155,6 @@ class MirrorTest {
         clusters.awaitCaughtUp();
         clusters.world.runFor(ofSeconds(2));
         assertThat(clusters.report().lagMillis()).isLessThan(1_200);
-    }
-
-    @Test
-    void aReportThatWasHeldUpHidesNoLag() {
-        var report = new MirrorReport(
-                EVENT.id(), "", "g", 1, MirrorReport.Phase.FOLLOWING, 1, null, 10_000, 300, 0, List.of());
-        Event event = report.toEvent(EVENT.id());
-
-        assertThat(MirrorReport.of(new StoredEvent(0, 13_000, event), 14_000).lagMillis())
-                .isEqualTo(4_300);
-        assertThat(MirrorReport.of(new StoredEvent(0, 8_000, event), 9_000).lagMillis())
-                .as("by a mirror whose clock is fast")
-                .isEqualTo(1_300);
     }
 
     @Test
@@ -324,12 +311,6 @@ class MirrorTest {
                             (core, to) -> core.append(lease, Request.ANY_POSITION, vacant, 9_000, to))))
                     .isInstanceOf(Response.Appended.class);
         }
-    }
-
-    private static void retain(SimulatedCluster cluster, StreamName stream, RetentionChange change) {
-        assertThat(cluster.await(TwoClusters.call(
-                        cluster, (core, to) -> core.retain(stream, Request.ANY_POSITION, change, 9_000, to))))
-                .isInstanceOf(Response.Retained.class);
     }
 
     private static void promote(TwoClusters clusters) {

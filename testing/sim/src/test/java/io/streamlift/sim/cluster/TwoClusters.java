@@ -1,14 +1,18 @@
 package io.streamlift.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.backup.mirror.SettingsStanding;
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.ClientCore;
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.Standby;
+import io.streamlift.protocol.mirror.StoredReport;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StoredEvent;
@@ -38,6 +42,9 @@ final class TwoClusters {
 
     /** The chance of each kind of fault, for each call of a {@link MirrorProcess}. */
     double callFaults;
+
+    /** What the mirrors are told of the saving of tokens, which needs real clients. */
+    SettingsStanding settings = new SettingsStanding(0, "");
 
     private final Clock clock;
     private int processes;
@@ -81,6 +88,12 @@ final class TwoClusters {
                         : Optional.of(List.<StoredEvent>of()).filter(_ -> is(ErrorCode.NO_SUCH_STREAM, answer)));
     }
 
+    static void retain(SimulatedCluster cluster, StreamName stream, RetentionChange change) {
+        assertThat(cluster.await(
+                        call(cluster, (core, to) -> core.retain(stream, Request.ANY_POSITION, change, 9_000, to))))
+                .isInstanceOf(Response.Retained.class);
+    }
+
     static boolean is(ErrorCode code, Response answer) {
         return answer instanceof Response.Failure failure && failure.code() == code;
     }
@@ -88,11 +101,14 @@ final class TwoClusters {
     /** With its lags as of now. */
     CompletableFuture<Optional<MirrorReport>> askForReport() {
         return call(standby, (core, to) -> core.read(Standby.REPORTS, Request.END, 1, true, 1, PATIENT_MILLIS, to))
-                .thenApply(answer -> answer instanceof Response.Page page
-                        ? page.events().toEvents(0).stream()
-                                .findFirst()
-                                .map(last -> MirrorReport.of(last, wallMillis()))
-                        : Optional.empty());
+                .thenCompose(answer -> call(standby, (core, to) -> core.survey(Standby.REPORTS, 0, PATIENT_MILLIS, to))
+                        .thenApply(surveyed ->
+                                answer instanceof Response.Page page && surveyed instanceof Response.Surveyed state
+                                        ? page.events().toEvents(page.firstPosition()).stream()
+                                                .findFirst()
+                                                .map(last -> StoredReport.of(last, state.ages(), wallMillis())
+                                                        .report())
+                                        : Optional.empty()));
     }
 
     MirrorReport report() {
