@@ -80,11 +80,11 @@ class MirrorLagTest {
     void newsThatACollectorTakesToItsGraveCountsAsLag() {
         SimStream stream = clusters.source.createStreamOn("d");
         follow();
-        long offered = clusters.source.node("d").stats().getOrDefault("FEED_NOTICES", 0L);
+        long offered = clusters.source.node("d").stats().getOrDefault("feed_notices_total", 0L);
         stream.appendAndAwaitAck("dropped");
         long acknowledgedMillis = clusters.wallMillis();
 
-        clusters.source.runUntil(() -> clusters.source.node("d").stats().getOrDefault("FEED_NOTICES", 0L) > offered);
+        clusters.source.runUntil(() -> clusters.source.node("d").stats().getOrDefault("feed_notices_total", 0L) > offered);
         clusters.feed.collectors().forEach(FeedProcess::pause);
         clusters.feed.addCollector();
 
