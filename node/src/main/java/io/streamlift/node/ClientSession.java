@@ -140,6 +140,7 @@ public final class ClientSession {
                 FeedCollection.answer(Objects.requireNonNull(node.get()).shards(), collect, caller::send);
             case Request.AskFeedLag ask ->
                 Objects.requireNonNull(node.get()).agent().answer(ask, caller::send);
+            case Request.AllowExpiry allow -> caller.send(answer(allow, context));
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             // The registry's members of the third release could not read it in their log.
@@ -178,6 +179,14 @@ public final class ClientSession {
         } else {
             send.run();
         }
+    }
+
+    private static Response answer(Request.AllowExpiry allow, ShardContext context) {
+        long readingMillis = context.clock.judged();
+        if (allow.boot() == context.membership.boot()) {
+            context.clock.standbyExpiry().allow(Math.min(allow.readingMillis(), readingMillis));
+        }
+        return new Response.AgeReading(allow.id(), context.membership.boot(), readingMillis);
     }
 
     private static Response answer(Request.FetchView fetch, ViewHistory views) {

@@ -79,6 +79,9 @@ final class Lags {
 
     List<String> faults() {
         List<String> faults = new ArrayList<>(context.watch().faults());
+        if (awaitsPass() && context.watch().isWhole()) {
+            faults.add("The standby has lost streams, and the mirror has yet to compare them.");
+        }
         String failure = settings.get().failure();
         if (!failure.isEmpty()) {
             faults.add("Tokens, settings and defaults are NOT MIRRORED: " + failure);

@@ -51,6 +51,7 @@ final class Pass {
     private int doubted;
     private long listedStreams;
     private long checkedStreams;
+    private boolean leavesShorterAge;
     private boolean stopped;
 
     private Pass(MirrorContext context, Streams streams, boolean isCopy, @Nullable StreamName after) {
@@ -73,7 +74,13 @@ final class Pass {
 
     /** Ends with true once each stream has been checked or is among the problems. It waits out every failure that can pass. */
     CompletableFuture<Boolean> run() {
-        return walk.run();
+        if (isCopy) {
+            return walk.run();
+        }
+        return ExpiryPermit.prepare(context)
+                .thenCompose(permit -> walk.run()
+                        .thenCompose(isWhole -> isWhole && !leavesShorterAge ? permit.grant() : completedFuture(null)))
+                .thenApply(_ -> !stopped);
     }
 
     void stop() {
@@ -127,7 +134,9 @@ final class Pass {
                         || isUnannounced
                         || !StandbyRecords.agree(each.record(), copy)
                         || takesUpDoubt(each, copy)) {
-                    tasks.add(() -> check(each.stream(), hasMetadata));
+                    boolean expiresSooner = copy != null && StandbyRecords.expiresSooner(each.record(), copy);
+                    tasks.add(() -> check(each.stream(), hasMetadata)
+                            .thenAccept(isSettled -> leavesShorterAge |= expiresSooner && !isSettled));
                 }
             }
             listedStreams += listed.size();
@@ -174,11 +183,11 @@ final class Pass {
         });
     }
 
-    /** A stream that fails is left to the problems if they have room for it. */
+    /** Says whether the stream is settled. One that fails is left to the problems, if they have room for it. */
     private CompletableFuture<Boolean> check(StreamName stream, boolean withMetadata) {
         return streams.check(stream, withMetadata, isCopy ? Pace.APPENDS : Pace.NONE)
                 .thenCompose(outcome -> outcome.isSettled() || outcome.isNoted()
-                        ? completedFuture(true)
+                        ? completedFuture(outcome.isSettled())
                         : later(() -> check(stream, withMetadata)));
     }
 

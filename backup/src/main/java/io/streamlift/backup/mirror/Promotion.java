@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.protocol.cluster.StreamMode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -68,7 +69,9 @@ public final class Promotion {
 
     /** Completes once each stream has been opened or has failed. */
     public CompletableFuture<Boolean> openStreams(String prefix, Listener listener) {
-        return openMark(prefix)
+        // The source may have had streams that the standby lacks. A recovery of the mark may have opened it without this.
+        return standby.ask(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class)
+                .thenCompose(_ -> openMark())
                 .thenCompose(_ -> new Walk(STREAMS_AT_ONCE, null, after -> pageAfter(after, listener)).run());
     }
 
@@ -92,23 +95,14 @@ public final class Promotion {
         });
     }
 
-    /** The source may have had streams that the standby lacks. The mark is created if need be, or a mirror that is starting could do so. */
-    private CompletableFuture<Boolean> openMark(String prefix) {
+    /** The mark is created if need be, or a mirror that is starting could do so. */
+    private CompletableFuture<Boolean> openMark() {
         return standby.describe(Standby.MARK).thenCompose(mark -> {
-            if (mark.exists() && !mark.recovery().isStandby()) {
-                return completedFuture(true);
+            if (mark.exists()) {
+                return open(Standby.MARK, mark.epoch(), 1);
             }
             var create = new AdminRequest.CreateStreams(List.of(new NewStream(Standby.MARK, 1, Retention.EVERYTHING)));
-            return standby.ask(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class)
-                    .thenCompose(_ -> mark.exists()
-                            ? standby.recordRestore(
-                                            Standby.MARK,
-                                            mark.epoch(),
-                                            mark.recovery().givenUpAt(0))
-                                    .thenCompose(opened -> standby.survey(Standby.MARK, opened.epoch()))
-                                    .thenApply(_ -> true)
-                            : standby.ask(create, RegistryReply.Streams.class).thenApply(_ -> true))
-                    .thenCompose(_ -> openMark(prefix));
+            return standby.ask(create, RegistryReply.Streams.class).thenCompose(_ -> openMark());
         });
     }
 
@@ -118,8 +112,7 @@ public final class Promotion {
                         standby.view(),
                         (page, view) -> new Walk.Page(
                                 page.streams().stream()
-                                        .filter(each -> Listing.isOfApplications(each.stream())
-                                                && !each.record().retention().deleted())
+                                        .filter(each -> Listing.isOfApplications(each.stream()))
                                         .<Supplier<CompletableFuture<?>>>map(
                                                 each -> () -> openOrName(each, view, listener))
                                         .toList(),
@@ -135,7 +128,12 @@ public final class Promotion {
             return completedFuture(null);
         }
         return open(stream, listed.record().epoch(), 1)
-                .thenRun(() -> listener.opened(stream))
+                .thenRun(() -> {
+                    // A stream that is deleted for good is only asked for, so that its nodes store the record.
+                    if (!listed.record().retention().deleted()) {
+                        listener.opened(stream);
+                    }
+                })
                 .exceptionallyCompose(failure -> {
                     if (MirrorException.kindOf(failure) == MirrorException.Kind.FATAL) {
                         return failedFuture(failure);
@@ -148,6 +146,15 @@ public final class Promotion {
                 });
     }
 
+    /** Below the fifth cluster version, a recovery that lost nothing left a standby's stream half restored. */
+    private static boolean isShut(ForcedRecovery recovery, long end) {
+        return switch (recovery.modeAt(end)) {
+            case StreamMode.Standby _ -> true;
+            case StreamMode.Restoring restoring -> restoring.end() == ForcedRecovery.STANDBY_CUT;
+            case StreamMode.Open _, StreamMode.AwaitingReset _ -> false;
+        };
+    }
+
     /** It ends only with a survey that shows the stream open. Its leader and a majority then know the epoch that shuts the mirror out. */
     private CompletableFuture<Boolean> open(StreamName stream, int leastEpoch, int attempt) {
         if (attempt > MAX_ATTEMPTS) {
@@ -156,8 +163,15 @@ public final class Promotion {
         return standby.survey(stream, leastEpoch).thenCompose(state -> {
             StreamRecord record = state.record();
             ForcedRecovery recovery = record.recovery();
-            if (recovery.isStandby()) {
-                return standby.recordRestore(stream, record.epoch(), recovery.givenUpAt(state.nextPosition()))
+            long end = state.nextPosition();
+            if (StandbyRecords.restsOnSkip(record, end)) {
+                StandbyStream copy = new StandbyStream(stream);
+                return copy.look(standby)
+                        .thenCompose(isKnown -> isKnown ? copy.settleSkip(standby) : completedFuture(false))
+                        .thenCompose(_ -> open(stream, copy.record().epoch(), attempt + 1));
+            }
+            if (isShut(recovery, end)) {
+                return standby.recordRestore(stream, record.epoch(), recovery.givenUpAt(end))
                         .thenCompose(next -> open(stream, next.epoch(), attempt + 1));
             }
             if (record.retention().maxAgeMillis() != StandbyRecords.HIDING_AGE_MILLIS) {
@@ -166,7 +180,7 @@ public final class Promotion {
             // The mirror broke off while it filled a gap. Lifting the limit records the stand-ins as deleted.
             var limits = new RetentionChange.Limits(
                     Retention.UNLIMITED, record.retention().maxCount());
-            return standby.change(stream, record.epoch(), new RetentionChange(0, limits, false))
+            return standby.change(stream, record.epoch(), end, new RetentionChange(0, limits, false))
                     .thenCompose(_ -> open(stream, record.epoch(), attempt + 1));
         });
     }

@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -18,6 +19,29 @@ final class StandbyRecords {
     /** As for a restore that begins in that epoch, so a tail from the source is judged by the source's recoveries too. */
     static ForcedRecovery recoveryFor(StreamRecord source, int epoch, GoneIds gone) {
         return source.recovery().thenRestored(epoch, ForcedRecovery.STANDBY_CUT, gone);
+    }
+
+    /** Whether the standby's restore is the one for that source, whatever its note. */
+    static boolean remembers(ForcedRecovery own, StreamRecord source, GoneIds gone) {
+        return own.isRestore() && StandbyNote.NONE.on(own).equals(recoveryFor(source, own.epoch(), gone));
+    }
+
+    /**
+     * Whether a stream that ends there has a skip that its retention does not cover. Its note must then stay, since it hides stand-ins, or
+     * an import may yet bring some.
+     */
+    static boolean restsOnSkip(StreamRecord copy, long end) {
+        return StandbyNote.of(copy.recovery()) instanceof StandbyNote.Skip skip
+                && copy.retention().firstKept(end) < skip.firstPosition();
+    }
+
+    static boolean expiresSooner(StreamRecord source, StreamRecord copy) {
+        long theirs = source.retention().maxAgeMillis();
+        long own = copy.retention().maxAgeMillis();
+        return own != Retention.UNLIMITED
+                && own != HIDING_AGE_MILLIS
+                && copy.recovery().isStandby()
+                && (theirs == Retention.UNLIMITED || own < theirs);
     }
 
     static boolean hidesStandIns(Retention retention) {
@@ -39,7 +63,7 @@ final class StandbyRecords {
         }
         ForcedRecovery own = copy.recovery();
         return own.isStandby()
-                && own.equals(recoveryFor(source, own.epoch(), own.goneIds()))
+                && remembers(own, source, own.goneIds())
                 && held.hasLimitsOf(wanted)
                 && (wanted.hasLimitsOf(Retention.EVERYTHING)
                         ? held.firstPosition() == wanted.firstPosition()

@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.protocol.cluster.StandbyNote;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.core.RetentionChange;
@@ -26,6 +27,7 @@ final class StandbyStream {
 
     private final StreamName name;
     private StreamRecord record = StreamRecord.NONE;
+    private long first;
     private long end;
     private @Nullable LastEvent last;
     private boolean known;
@@ -46,6 +48,11 @@ final class StandbyStream {
         return record.retention();
     }
 
+    /** No event below this is shown. */
+    long first() {
+        return Math.max(first, record.firstKept(end));
+    }
+
     long end() {
         return end;
     }
@@ -59,6 +66,7 @@ final class StandbyStream {
     CompletableFuture<Boolean> look(Cluster standby) {
         return standby.survey(name, record.epoch()).thenCompose(state -> {
             record = state.record();
+            first = state.firstPosition();
             end = state.nextPosition();
             last = null;
             if (state.firstPosition() == end) {
@@ -92,7 +100,7 @@ final class StandbyStream {
     }
 
     CompletableFuture<Boolean> change(Cluster standby, RetentionChange change) {
-        return standby.change(name, record.epoch(), change).thenApply(made -> {
+        return standby.change(name, record.epoch(), end, change).thenApply(made -> {
             made.ifPresent(this::take);
             return knownIf(made.filter(now -> now.nextPosition() == end).isPresent());
         });
@@ -103,10 +111,31 @@ final class StandbyStream {
                 .thenApply(stored -> {
                     if (stored) {
                         end += events.count();
-                        last = events.isExpiredStandIn(0) ? null : LastEvent.of(events);
+                        EventBlock lastEvent = events.slice(events.count() - 1, events.count());
+                        last = lastEvent.isExpiredStandIn(0) ? null : LastEvent.of(lastEvent);
                     }
                     return knownIf(stored);
                 });
+    }
+
+    /**
+     * Ends the record's reliance on its skip. The leader records one that has come into force with any change of retention. That also shuts
+     * out a late import, so one that has not can then be dropped.
+     */
+    CompletableFuture<Boolean> settleSkip(Cluster standby) {
+        if (!StandbyRecords.restsOnSkip(record, end)) {
+            return completedFuture(true);
+        }
+        return change(standby, new RetentionChange(0, null, false))
+                .thenCompose(isMade -> isMade && StandbyRecords.restsOnSkip(record, end)
+                        ? dropSkip(standby)
+                        : completedFuture(isMade));
+    }
+
+    private CompletableFuture<Boolean> dropSkip(Cluster standby) {
+        return record.firstKept(end) > retention().firstKept(end)
+                ? completedFuture(knownIf(false))
+                : remember(standby, StandbyNote.NONE.on(record.recovery()));
     }
 
     /** Fills some of the positions below that one, whose events the source no longer has. The stream's age limit must hide them. */
@@ -119,6 +148,7 @@ final class StandbyStream {
 
     private void take(Response.Retained now) {
         record = now.record();
+        first = now.firstPosition();
         last = now.firstPosition() < end ? last : null;
     }
 

@@ -1,12 +1,11 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.protocol.cluster.StreamMode;
+import io.streamlift.protocol.cluster.StandbyNote;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.streamlift.backup.AppendEnds;
 import io.streamlift.backup.PageCursor;
-import io.streamlift.backup.RestoredBirths;
-import io.streamlift.backup.format.Birth;
 import io.streamlift.backup.mirror.Link.Pace;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
@@ -38,8 +37,10 @@ import org.jspecify.annotations.Nullable;
  * one history, and no event is stored under older limits, or with an older recovery in its record, than the source had for it.
  *
  * <pre>
- *   look -> create -> read, survey -> compare -> record the recovery -> fill a gap -> set the retention -> import -> metadata
+ *   look -> create -> read, survey -> compare -> limits -> metadata -> record the recovery -> import -> truncate
  * </pre>
+ *
+ * <p>No step leaves the standby's stream empty unless the source's was, but for a gap that one import cannot fill. See {@link Step}.
  */
 final class StreamMirror {
     private static final int MAX_ROUNDS_IN_VAIN = 10;
@@ -86,7 +87,7 @@ final class StreamMirror {
     /** The last survey of the source. */
     private Response.@Nullable Surveyed seen;
 
-    private List<Birth> births = List.of();
+    private SourceAges ages = new SourceAges(List.of(), 0);
 
     StreamMirror(
             MirrorContext context,
@@ -142,7 +143,10 @@ final class StreamMirror {
         }
         if (!copy.record().recovery().isStandby()) {
             throw MirrorException.diverged(
-                    "the standby's stream was not made by the mirror, or has been recovered by force, and takes appends of its own");
+                    "the standby's stream was not made by the mirror, or was recovered by force below cluster version 5");
+        }
+        if (StandbyRecords.restsOnSkip(copy.record(), copy.end())) {
+            return again(copy.settleSkip(standby()));
         }
         Response.Surveyed before = seen;
         if (pace != Pace.NONE && before == null) {
@@ -173,7 +177,10 @@ final class StreamMirror {
         // Every set of metadata makes an epoch.
         wantsMetadata |= record.epoch() > 1 && !retention.keepsEverything();
         pace = state.bytes() > Limits.PAGE_BYTES ? Pace.APPENDS : pace;
-        return again(copy.create(creations, new NewStream(name, factor, retention, recovery)));
+        // Nodes store a record once they are asked for the stream, and a rebuilt registry has only what they store.
+        boolean getsNoEvent = state.firstPosition() == state.nextPosition();
+        return again(copy.create(creations, new NewStream(name, factor, retention, recovery))
+                .thenCompose(isNew -> isNew && getsNoEvent ? copy.look(standby()) : completedFuture(isNew)));
     }
 
     private long readFrom() {
@@ -206,13 +213,12 @@ final class StreamMirror {
     }
 
     private CompletableFuture<Response.Surveyed> survey() {
-        long askedMillis = context.wallMillis();
         return source().survey(name, 0).thenApply(state -> {
             if (Notice.firstKeptOf(state.record()) < firstKept) {
                 throw MirrorException.passing("the source: the stream's leader has yet to learn of a deletion");
             }
             seen = state;
-            births = Birth.of(state.ages(), askedMillis, context.wallMillis());
+            ages = new SourceAges(state.ages(), context.nowMillis());
             goalEnd = Math.min(goalEnd, state.nextPosition());
             return state;
         });
@@ -224,83 +230,117 @@ final class StreamMirror {
             return copy.change(standby(), new RetentionChange(Request.END, null, true));
         }
         int recoveryEpoch = state.record().recovery().epoch();
-        boolean isRecorded = copy.record().recovery().earlierEpoch() == recoveryEpoch;
+        boolean isRecorded = isRecorded(state);
         if (!isRecorded && (before == null || before.record().recovery().epoch() != recoveryEpoch)) {
             // The page may be of the history before that recovery.
             return completedFuture(false);
         }
         long end = copy.end();
+        long lostBelow = lostBelow(state);
+        if (lostBelow > 0) {
+            return diverge(state, "the source's recovery has given up the events below " + lostBelow);
+        }
         if (state.nextPosition() < end) {
             return diverge(state, "the source has lost events: it ends at " + state.nextPosition());
         }
         if (copy.last() == null) {
-            return follow(page, state);
+            return follow(page, state, false);
         }
         if (page.events().count() > 0 && page.firstPosition() == end - 1) {
             return LastEvent.of(page.events().slice(0, 1)).equals(copy.last())
-                    ? follow(page, state)
+                    ? follow(page, state, false)
                     : diverge(state, "the source has another event at position " + (end - 1));
         }
         if (state.firstPosition() < end) {
             return completedFuture(false);
         }
         // The source keeps none of the standby's positions, so nothing shows whether a recovery has changed them.
-        return isRecorded
-                ? follow(page, state)
-                : then(copy.change(standby(), new RetentionChange(end, null, false)), () -> follow(page, state));
+        return follow(page, state, !isRecorded);
     }
 
-    /** Takes the first step that is needed, and then goes on with the same page, or it would never catch up with a tight limit. */
-    private CompletableFuture<Boolean> follow(Response.Page page, Response.Surveyed state) {
-        Retention wanted = state.record().retention();
-        long resumesAt = Math.max(
-                wanted.firstPosition(), page.events().count() == 0 ? state.firstPosition() : page.firstPosition());
-        boolean hasGap = copy.end() < resumesAt;
-        ForcedRecovery own = copy.record().recovery();
-        GoneIds gone = hasGap && !covers(own.goneIds(), state.goneIds()) ? goneIdsOf(state) : own.goneIds();
-        ForcedRecovery recovery = StandbyRecords.recoveryFor(state.record(), own.epoch(), gone);
-        if (!recovery.equals(own)) {
-            return then(copy.remember(standby(), recovery), () -> follow(page, state));
-        }
-        if (hasGap) {
-            return then(fillGap(resumesAt), () -> follow(page, state));
-        }
-        if (!keeps(wanted)) {
-            return then(retain(wanted), () -> follow(page, state));
-        }
-        EventBlock read = page.events();
-        EventBlock lacking = read.slice(Math.clamp(copy.end() - page.firstPosition(), 0, read.count()), read.count());
-        // A page may end inside an append, but a stream must not.
-        EventBlock whole = lacking.slice(0, AppendEnds.within(lacking, Limits.MAX_APPEND_BYTES));
-        if (read.sizeBytes() > Limits.PAGE_BYTES / 2 && copy.end() + whole.count() < goalEnd) {
-            pace = pace.atLeast(Pace.NETWORK);
-        }
-        if (whole.count() == 0) {
-            readsLarge = read.count() > 0;
-            return finish(state);
-        }
-        long wallMillis = context.wallMillis();
-        var theirBirths = new RestoredBirths(births, wallMillis).next(copy.end(), whole);
-        return then(copy.store(standby(), whole, theirBirths, wallMillis), () -> {
-            roundsInVain = 0;
-            readsLarge = false;
-            return finish(state);
-        });
-    }
-
-    /** A stream cannot skip positions, so it takes stand-ins for the events that have gone. No reader is ever shown one. */
-    private CompletableFuture<Boolean> fillGap(long toExclusive) {
-        if (toExclusive - copy.end() > MAX_GAP_EVENTS) {
+    /**
+     * Takes the first action that is needed, and then goes on with the same page, or it would never catch up with a tight limit.
+     *
+     * @param dropsOld whether the events that the standby shows must go before any others come
+     */
+    private CompletableFuture<Boolean> follow(Response.Page page, Response.Surveyed state, boolean dropsOld) {
+        Step step = Step.of(copy, page, state, context.watch().hasFifthVersion() && state.nextPosition() <= StandbyNote.MAX_POSITION);
+        Supplier<CompletableFuture<Boolean>> rest = () -> follow(page, state, dropsOld);
+        if (step.gap() > MAX_GAP_EVENTS) {
             throw MirrorException.diverged("the source has deleted over " + MAX_GAP_EVENTS
                     + " events beyond the standby's end, which is at " + copy.end());
         }
-        if (StandbyRecords.hidesStandIns(copy.retention())) {
-            roundsInVain = 0;
-            return copy.storeStandIns(standby(), toExclusive, context.wallMillis());
+        Retention wanted = state.record().retention();
+        boolean hides = step.leavesGap() && !StandbyRecords.hidesStandIns(wanted);
+        boolean empties = copy.last() != null && (step.leavesGap() || (dropsOld && !step.restarts()));
+        Retention next = new Retention(
+                empties ? copy.end() : step.restarts() ? 0 : truncationFor(state),
+                hides ? StandbyRecords.HIDING_AGE_MILLIS : wanted.maxAgeMillis(),
+                wanted.maxCount(),
+                false);
+        if (!keeps(next)) {
+            return then(retain(next), () -> follow(page, state, dropsOld && !empties));
         }
-        var hiding = new RetentionChange.Limits(
-                StandbyRecords.HIDING_AGE_MILLIS, copy.retention().maxCount());
-        return copy.change(standby(), new RetentionChange(copy.end(), hiding, false));
+        // Any later change of the record would count the events that have expired as deleted.
+        if (wantsMetadata && !hides) {
+            return then(copyMetadata(), rest);
+        }
+        ForcedRecovery own = copy.record().recovery();
+        GoneIds gone = step.gap() > 0 && !covers(own.goneIds(), state.goneIds()) ? goneIdsOf(state) : own.goneIds();
+        ForcedRecovery recovery = StandbyRecords.recoveryFor(state.record(), own.epoch(), gone);
+        if (step.needsSkip(wanted) || (step.restarts() && dropsOld)) {
+            // Only the mirror that has noted a skip imports under it, and only in that epoch.
+            return then(
+                    copy.remember(standby(), new StandbyNote.Skip(step.position()).on(recovery)),
+                    () -> store(step, page, state));
+        }
+        if (!StandbyRecords.remembers(own, state.record(), gone) || StandbyNote.of(own) instanceof StandbyNote.Lost) {
+            return then(copy.remember(standby(), recovery), () -> fill(step, page, state));
+        }
+        return fill(step, page, state);
+    }
+
+    private CompletableFuture<Boolean> fill(Step step, Response.Page page, Response.Surveyed state) {
+        if (!step.leavesGap()) {
+            return store(step, page, state);
+        }
+        roundsInVain = 0;
+        return then(
+                copy.storeStandIns(standby(), step.position(), context.wallMillis()), () -> follow(page, state, false));
+    }
+
+    private CompletableFuture<Boolean> store(Step step, Response.Page page, Response.Surveyed state) {
+        EventBlock events = step.events();
+        if (page.events().sizeBytes() > Limits.PAGE_BYTES / 2 && step.position() + events.count() < goalEnd) {
+            pace = pace.atLeast(Pace.NETWORK);
+        }
+        if (events.count() == 0) {
+            readsLarge = page.events().count() > 0;
+            return finish(state);
+        }
+        long wallMillis = context.wallMillis();
+        boolean followsEvent = copy.last() != null && context.watch().hasFifthVersion();
+        var births = ages.birthsOf(step.position(), events, followsEvent, wallMillis, context.nowMillis());
+        return then(copy.store(standby(), step.toImport(), step.withStandIns(births), wallMillis), () -> {
+            roundsInVain = 0;
+            readsLarge = false;
+            Retention wanted = limitsFrom(truncationFor(state), state);
+            return then(
+                    copy.settleSkip(standby()),
+                    () -> then(keeps(wanted) ? completedFuture(true) : retain(wanted), () -> finish(state)));
+        });
+    }
+
+    /** The source's truncation, or 0 if that would empty the standby's stream while the source's has events. It then comes with those. */
+    private long truncationFor(Response.Surveyed state) {
+        long first = state.record().retention().firstPosition();
+        boolean isEmpty = state.firstPosition() == state.nextPosition();
+        return first < copy.end() || (first == copy.end() && isEmpty) ? first : 0;
+    }
+
+    private static Retention limitsFrom(long firstPosition, Response.Surveyed state) {
+        Retention limits = state.record().retention();
+        return new Retention(firstPosition, limits.maxAgeMillis(), limits.maxCount(), false);
     }
 
     private boolean keeps(Retention wanted) {
@@ -316,18 +356,27 @@ final class StreamMirror {
     }
 
     private CompletableFuture<Boolean> finish(Response.Surveyed state) {
-        if (copy.end() < goalEnd) {
+        if (copy.end() < goalEnd || copy.first() < firstKept) {
             return completedFuture(false);
         }
-        ForcedRecovery theirs = state.record().recovery();
-        if (!theirs.isStandby() && theirs.isUnfinishedAt(state.nextPosition())) {
-            throw MirrorException.passing(
-                    "its restore at the source has not finished, and has got to position " + state.nextPosition());
-        }
-        return then(wantsMetadata ? copyMetadata() : completedFuture(true), () -> requireAllKept(state));
+        return switch (state.record().recovery().modeAt(state.nextPosition())) {
+            case StreamMode.Restoring restoring ->
+                throw MirrorException.passing("the source: " + restoring.describeAt(state.nextPosition()));
+            case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Standby _ ->
+                then(copyMetadata(), () -> requireAllKept(state));
+        };
     }
 
     private CompletableFuture<Boolean> copyMetadata() {
+        return wantsMetadata
+                ? compareMetadata().thenApply(isEqual -> {
+                    wantsMetadata = !isEqual;
+                    return isEqual;
+                })
+                : completedFuture(true);
+    }
+
+    private CompletableFuture<Boolean> compareMetadata() {
         return metadataIn(source()).thenCompose(wanted -> {
             StreamMetadata latest = wanted.latest();
             return metadataIn(standby()).thenCompose(held -> {
@@ -363,12 +412,12 @@ final class StreamMirror {
             return completedFuture(true);
         }
         Retention limits = state.record().retention();
-        long soonMillis = context.wallMillis() + EXPIRY_SLACK_MILLIS;
         return source().read(name, first - 1, 1, GUESSED_PAGE_BYTES).thenApply(page -> {
+            long wallMillis = context.wallMillis();
             if (page.events().count() > 0
                     && page.firstPosition() < first
                     && !limits.hasExpired(
-                            Birth.millisOf(births, first - 1, page.events().timeMillis(0)), soonMillis)) {
+                            ages.birthOf(first - 1, page.events().timeMillis(0), wallMillis, context.nowMillis()), wallMillis + EXPIRY_SLACK_MILLIS)) {
                 throw MirrorException.diverged(
                         "the standby has deleted the events below " + first + ", but the source keeps some");
             }
@@ -376,13 +425,44 @@ final class StreamMirror {
         });
     }
 
+    /**
+     * The position below which the standby shows events that a recovery at the source may have lost, or 0. The source's record does not say
+     * whether damage or a truncation raised its first position. So that counts as a loss, until the source lets go of a later event.
+     */
+    private long lostBelow(Response.Surveyed state) {
+        Retention theirs = state.record().retention();
+        long below = lossNote(state).belowPosition();
+        boolean isOverCount =
+                theirs.maxCount() != Retention.UNLIMITED && state.nextPosition() - theirs.maxCount() >= below;
+        return copy.first() < Math.min(below, copy.end()) && state.firstPosition() <= below && !isOverCount ? below : 0;
+    }
+
+    private StandbyNote.Lost lossNote(Response.Surveyed state) {
+        ForcedRecovery own = copy.record().recovery();
+        if (StandbyNote.of(own) instanceof StandbyNote.Lost noted) {
+            return noted;
+        }
+        boolean isNews = !isRecorded(state) && own.isRestore();
+        return new StandbyNote.Lost(
+                isNews ? Math.min(state.record().retention().firstPosition(), StandbyNote.MAX_POSITION) : 0);
+    }
+
+    /** Whether the standby's record has the source's last recovery. */
+    private boolean isRecorded(Response.Surveyed state) {
+        return copy.record().recovery().earlierEpoch() == state.record().recovery().epoch();
+    }
+
     /** The standby keeps its events, which may be the only copies. Deletions still apply, and no position of the source is trusted on it. */
     private CompletableFuture<Boolean> diverge(Response.Surveyed state, String reason) {
         ForcedRecovery own = copy.record().recovery();
-        if (own.unconfirmedCut() > 0) {
-            return then(copy.remember(standby(), own.withCuts(own.cut(), 0)), () -> diverge(state, reason));
+        long theirFirst = state.record().retention().firstPosition();
+        if (!(StandbyNote.of(own) instanceof StandbyNote.Lost)) {
+            ForcedRecovery restore =
+                    own.isRestore() ? own : StandbyRecords.recoveryFor(StreamRecord.NONE, own.epoch(), GoneIds.NONE);
+            ForcedRecovery noted = lossNote(state).on(restore.withCuts(restore.cut(), 0));
+            return then(copy.remember(standby(), noted), () -> diverge(state, reason));
         }
-        Retention wanted = state.record().retention();
+        Retention wanted = limitsFrom(lostBelow(state) > 0 ? 0 : Math.min(theirFirst, copy.end()), state);
         if (!keeps(wanted)) {
             return then(retain(wanted), () -> diverge(state, reason));
         }

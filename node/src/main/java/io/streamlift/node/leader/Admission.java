@@ -1,5 +1,6 @@
 package io.streamlift.node.leader;
 
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.dedup.RetryDetector;
@@ -59,10 +60,12 @@ final class Admission {
         if (append.expected() != end && RetryDetector.mayRepeatUnrestored(shard.dedup, record, append.events())) {
             return Verdict.MAY_REPEAT_UNRESTORED;
         }
-        if (!shard.disk.hasRoomForAppends()) {
+        // A mirror that cannot report stops, and would then pass on no deletion that makes room.
+        boolean usesReserve = Standby.owns(append.stream());
+        if (!shard.disk.hasRoomForAppends() && !usesReserve) {
             return Verdict.LEADER_DISK_FULL;
         }
-        if (shard.peers.health.lackRoom(record.quorum())) {
+        if (shard.peers.health.lackRoom(record.quorum()) && !usesReserve) {
             return Verdict.QUORUM_DISKS_FULL;
         }
         if (shard.soleMember.isAllOf(record.quorum()) && shard.witnessClient.isStuck()) {

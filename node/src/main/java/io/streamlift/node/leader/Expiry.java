@@ -83,7 +83,7 @@ final class Expiry {
 
     long firstKeptButForAge() {
         StreamLog log = replica.log();
-        return Math.max(replica.record().retention().firstKept(log.committed().position()), log.floor());
+        return Math.max(replica.record().firstKept(log.committed().position()), log.floor());
     }
 
     /**
@@ -163,7 +163,7 @@ final class Expiry {
         if (searching || !commit(term)) {
             return false;
         }
-        long asOf = shard.clock.judgedAt(Math.max(arrivedMillis, closedMillis));
+        long asOf = judgedAt(Math.max(arrivedMillis, closedMillis));
         if (searchedMillis >= asOf
                 || !TimeSearch.mayFindMore(
                         replica.state(), shard.clock, unexpired.position(), unexpired.timeMillis(), asOf - ageMillis)) {
@@ -179,7 +179,7 @@ final class Expiry {
     boolean wasDueAt(long millis, long position, EventBlock events) {
         long ageMillis = replica.record().retention().maxAgeMillis();
         return ageMillis != Retention.UNLIMITED
-                && shard.birthOf(replica, position, events, 0) < shard.clock.judgedAt(millis) - ageMillis;
+                && shard.birthOf(replica, position, events, 0) < judgedAt(millis) - ageMillis;
     }
 
     /** Whether events that were read from that position may be shown. A search cannot see past damage, so some may have expired. */
@@ -188,7 +188,7 @@ final class Expiry {
         if (ageMillis == Retention.UNLIMITED) {
             return true;
         }
-        long horizon = shard.clock.judgedAt(shard.nowMillis() - call.ageMillis(shard.nowMillis())) - ageMillis;
+        long horizon = judgedAt(shard.nowMillis() - call.ageMillis(shard.nowMillis())) - ageMillis;
         long kept = position;
         for (int offset = 0;
                 offset < events.sizeBytes() && shard.birthOf(replica, kept, events, offset) < horizon;
@@ -235,9 +235,20 @@ final class Expiry {
         return !searching && askers.isEmpty() && !replica.isFlushingExpiry();
     }
 
+    private long judgedAt(long millis) {
+        return allowed(shard.clock.judgedAt(millis));
+    }
+
+    /** P12: the source may have lifted the limit of a standby's stream, so that expires only as far as its mirror has allowed. */
+    private long allowed(long readingMillis) {
+        return replica.record().recovery().isStandby() && shard.membership.hasFifthVersion()
+                ? shard.clock.standbyExpiry().allowedAt(readingMillis)
+                : readingMillis;
+    }
+
     private void search() {
         Retention retention = replica.record().retention();
-        long asOf = shard.clock.judged();
+        long asOf = allowed(shard.clock.judged());
         long horizon =
                 retention.maxAgeMillis() == Retention.UNLIMITED ? Long.MIN_VALUE : asOf - retention.maxAgeMillis();
         shard.timeSearch.run(replica, firstKept(), horizon, found -> {

@@ -180,7 +180,7 @@ public final class RecoveryPlan<T> {
         top = highest;
         freedBelow = floor;
         Point last = last();
-        firstKept = Math.max(floor, record.retention().firstKept(last.position()));
+        firstKept = Math.max(floor, record.firstKept(last.position()));
         endHidden = !record.retention().deleted() && offered.stream().anyMatch(this::mayHideTheEnd);
         shares = last.position() > firstKept ? earliestRun() : goneEvents();
         firstPosition = shares.isEmpty() ? firstKept : Math.max(firstKept, start());

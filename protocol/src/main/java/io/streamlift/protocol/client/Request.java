@@ -323,6 +323,14 @@ public sealed interface Request {
     record AskFeedLag(long id, FeedSetting feed, boolean audit) implements Request {}
 
     /**
+     * A mirror lets this very node expire its standby's events as of an earlier answer, and asks for the next. Answered by {@code AgeReading}.
+     * It needs the fifth cluster version.
+     *
+     * @param boot with {@code readingMillis}, as in that answer; or 0 only to ask
+     */
+    record AllowExpiry(long id, int boot, long readingMillis) implements Request {}
+
+    /**
      * An HTTP request about a set of tails or a worker of this very node, which a balancer has sent to another. It is judged by its own
      * token. Answered by {@code Forwarded}.
      */

@@ -53,6 +53,7 @@ final class RequestCodec {
     private static final int COLLECT = 70;
     private static final int FORWARD = 80;
     private static final int ASK_FEED_LAG = 108;
+    private static final int ALLOW_EXPIRY = 109;
 
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
@@ -171,6 +172,10 @@ final class RequestCodec {
             writeHead(ASK_FEED_LAG, ask, out);
             ask.feed().write(out);
             out.bool(ask.audit());
+        } else if (request instanceof Request.AllowExpiry allow) {
+            writeHead(ALLOW_EXPIRY, allow, out);
+            out.varint(allow.boot());
+            out.fixed64(allow.readingMillis());
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -239,6 +244,7 @@ final class RequestCodec {
             case FORWARD -> new Request.Forward(id, in.string(), in.string(), in.string(), in.bytes());
             case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice.Confirmation::read));
             case ASK_FEED_LAG -> new Request.AskFeedLag(id, FeedSetting.read(in), in.bool());
+            case ALLOW_EXPIRY -> new Request.AllowExpiry(id, in.varint(), in.fixed64());
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

@@ -266,6 +266,9 @@ public sealed interface Response {
         public static final long NEVER = Long.MAX_VALUE / 2;
     }
 
+    /** A reading of a node's age clock, which means something only to that node in that boot. */
+    record AgeReading(long id, int boot, long readingMillis) implements Response {}
+
     record Pong(long id, long viewVersion) implements Response {}
 
     record View(long id, ClusterView view) implements Response {}

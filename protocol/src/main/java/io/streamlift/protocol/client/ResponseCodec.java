@@ -45,6 +45,7 @@ final class ResponseCodec {
     private static final int COLLECTED = 70;
     private static final int FORWARDED = 80;
     private static final int FEED_LAG = 108;
+    private static final int AGE_READING = 109;
 
     /** A window has flags in place of an id. Clients that know none read past them, whereas a new field would stop them. */
     private static final int DEMOTED = 1;
@@ -143,6 +144,10 @@ final class ResponseCodec {
             out.varint(lag.offeredMillis());
             out.varint(lag.droppedMillis());
             out.varint(lag.auditedMillis());
+        } else if (response instanceof Response.AgeReading reading) {
+            writeHead(AGE_READING, response, out);
+            out.varint(reading.boot());
+            out.fixed64(reading.readingMillis());
         } else if (response instanceof Response.HeldEvents held) {
             writeHead(HELD_EVENTS, response, out);
             out.bytes(held.runs());
@@ -235,6 +240,7 @@ final class ResponseCodec {
             case VERSION -> new Response.Version(id, in.varint());
             case COLLECTED -> new Response.Collected(id, in.list(Notice.Offer::read));
             case FEED_LAG -> new Response.FeedLag(id, in.varlong(), in.varlong(), in.varlong(), in.varlong());
+            case AGE_READING -> new Response.AgeReading(id, in.varint(), in.fixed64());
             case FORWARDED -> new Response.Forwarded(id, in.varint(), in.list(WireReader::string), in.bytes());
             case HELD_EVENTS -> new Response.HeldEvents(id, in.bytes());
             case RETAINED -> new Response.Retained(id, StreamRecord.read(in), in.varlong(), in.varlong(), in.bool());

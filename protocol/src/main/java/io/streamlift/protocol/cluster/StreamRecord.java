@@ -70,6 +70,14 @@ public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention 
         return new StreamRecord(epoch + 1, quorum, NodeList.EMPTY, changed, recovery);
     }
 
+    /** The first position that is kept of the stream with that committed end, by every rule but age. */
+    public long firstKept(long end) {
+        long first = retention.firstKept(end);
+        return StandbyNote.of(recovery) instanceof StandbyNote.Skip skip && end > skip.firstPosition()
+                ? Math.max(first, skip.firstPosition())
+                : first;
+    }
+
     public boolean exists() {
         return epoch > 0;
     }

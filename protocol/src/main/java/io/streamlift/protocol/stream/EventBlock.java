@@ -362,6 +362,13 @@ public final class EventBlock {
         return timed(new Event(new UUID(0, 0), "$expired", new byte[0], new byte[0], false), 1);
     }
 
+    /** A copy of this single event that belongs to the same append as whatever follows it. */
+    public EventBlock continued() {
+        EventBlock copy = new EventBlock(bytes.clone(), count);
+        Bytes.putInt(copy.bytes, SHAPE, Bytes.getInt(bytes, SHAPE) | CONTINUED_FLAG);
+        return copy;
+    }
+
     public boolean isExpiredStandIn(int offset) {
         return idHigh(offset) == 0 && idLow(offset) == 0 && timeMillis(offset) == 1;
     }

@@ -36,6 +36,15 @@ public record ImportedBirths(long beforeMillis, List<Long> millis) {
         return index == 0 ? beforeMillis : millis.get(index - 1);
     }
 
+    /** The same, with none before that time, which is the birth of the event before them. */
+    public ImportedBirths notBefore(long leastMillis) {
+        return millis.stream().allMatch(birth -> birth >= leastMillis)
+                ? this
+                : new ImportedBirths(
+                        leastMillis,
+                        millis.stream().map(birth -> Math.max(birth, leastMillis)).toList());
+    }
+
     public ImportedBirths from(int index) {
         return isEmpty() ? NONE : new ImportedBirths(before(index), millis.subList(index, millis.size()));
     }

@@ -122,9 +122,14 @@ public final class SimStream {
 
     /** A forced recovery onto that machine's copy, whether or not it is the best. No call may be open. */
     public void recoverOn(String node) {
+        recoverOn(node, 0);
+    }
+
+    /** The same, giving up the events below that position, as a recovery that keeps the positions of damaged events does. */
+    public void recoverOn(String node, long givenUpBelow) {
         SimNode machine = cluster.node(node);
         Autopsy copy = machine.disk().autopsy();
-        long first = record.retention().firstKept(copy.end(name));
+        long first = Math.max(givenUpBelow, record.firstKept(copy.end(name)));
         long source = ForcedRecovery.fingerprint(copy.last(name).rank());
         order(
                 new AdminRequest.Recover(
@@ -221,7 +226,7 @@ public final class SimStream {
     private void order(AdminRequest.Recover request, boolean skipsDamage, long certainEnd) {
         SimNode target = cluster.node(request.node());
         onRecovery = () -> {
-            history.keeping().recovering(request.firstPosition(), skipsDamage);
+            history.keeping().recovering(request.firstPosition(), skipsDamage || !cluster.checksRetentions());
             cluster.excuses().recovering(this, target, certainEnd, skipsDamage);
             cluster.count("forced_recoveries");
         };

@@ -117,21 +117,22 @@ class MirrorLagTest {
         clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(3));
         SimStream stream = clusters.source.stream("quiet");
         stream.appendAndAwaitAck("kept");
-        MirrorProcess mirror = follow();
-        List<Backup> old =
-                clusters.standby.nodes().stream().map(SimNode::backUp).toList();
+        follow();
+        SimulatedCluster standby = clusters.standby;
+        standby.registry().stop();
+        standby.node("x").crash();
+        Backup old = standby.node("y").backUp();
         stream.appendAndAwaitAck("lost");
-        clusters.awaitCaughtUp();
-        mirror.kill();
-        for (int i = 0; i < old.size(); i++) {
-            clusters.standby.nodes().get(i).restore(old.get(i));
-        }
-        clusters.standby.nodes().forEach(SimNode::start);
+        clusters.world.runFor(ofSeconds(15));
+        assertThat(standby.await(TwoClusters.read(standby, stream.name())).orElseThrow()).hasSize(2);
+        standby.node("z").crash();
+        standby.node("y").restore(old);
+        standby.registry().start();
+        List.of("x", "y").forEach(name -> standby.node(name).start());
         clusters.world.runFor(ofSeconds(10));
 
-        var _ = clusters.standby.vouching().vouch();
-        clusters.world.runFor(ofSeconds(10));
-        follow();
+        var _ = standby.vouching().vouch();
+        clusters.awaitCaughtUp();
 
         requireEqual(stream);
     }
@@ -226,11 +227,9 @@ class MirrorLagTest {
         return clusters.standby.stream(name).record().exists();
     }
 
-    private MirrorProcess follow() {
-        MirrorProcess mirror = clusters.newProcess();
-        var _ = mirror.mirror("");
+    private void follow() {
+        var _ = clusters.newProcess().mirror("");
         clusters.awaitCaughtUp();
-        return mirror;
     }
 
     /** Whenever the lag says that the standby has the stream's last event, it must. */

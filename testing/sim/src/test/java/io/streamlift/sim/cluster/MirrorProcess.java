@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import org.jspecify.annotations.Nullable;
 import io.streamlift.backup.mirror.Link;
 import io.streamlift.backup.mirror.Mirror;
 import io.streamlift.backup.mirror.Promotion;
@@ -26,6 +27,8 @@ final class MirrorProcess {
     private final SimClient toStandby;
     private final Driver driver;
     private boolean alive = true;
+    private long skewMillis;
+    private @Nullable List<Runnable> heldChanges;
 
     MirrorProcess(TwoClusters clusters, String name) {
         this.clusters = clusters;
@@ -46,7 +49,7 @@ final class MirrorProcess {
                         linkOf(toSource),
                         linkOf(toStandby),
                         driver,
-                        clusters::wallMillis,
+                        () -> clusters.wallMillis() + skewMillis,
                         new Mirror.Options(prefix, 0, TIMEOUT_MILLIS),
                         () -> clusters.settings,
                         _ -> {}))
@@ -80,6 +83,16 @@ final class MirrorProcess {
         resume();
         toSource.close();
         clusters.world.after(TwoClusters.LONGEST_DELAY, toStandby::close);
+    }
+
+    void skewClock(Duration skew) {
+        skewMillis = skew.toMillis();
+    }
+
+    /** From now on, each change of retention waits in the list until it is run. */
+    List<Runnable> holdChangesOfRetention() {
+        heldChanges = new ArrayList<>();
+        return heldChanges;
     }
 
     void pause() {
@@ -123,15 +136,26 @@ final class MirrorProcess {
         return (_, _, call) -> {
             CompletableFuture<Response> answer = new CompletableFuture<>();
             boolean isLost = dice.chance(clusters.callFaults);
-            later(() -> client.execute(() -> call.start(core, response -> {
+            Runnable start = () -> client.execute(() -> call.start(core, response -> {
                 Response told = isLost ? new Response.Failure(0, ErrorCode.UNKNOWN, "lost by the test") : response;
                 later(() -> run(() -> answer.complete(told)));
-            })));
+            }));
+            if (heldChanges != null && isChangingRetention()) {
+                heldChanges.add(start);
+            } else {
+                later(start);
+            }
             if (dice.chance(clusters.callFaults)) {
                 clusters.world.after(delay(), () -> client.execute(() -> call.start(core, _ -> {})));
             }
             return answer;
         };
+    }
+
+    /** A call is opaque, so only its caller shows what it is. */
+    private static boolean isChangingRetention() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.limit(5).anyMatch(frame -> frame.getMethodName().equals("change")));
     }
 
     private void later(Runnable task) {

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Streams change in every way while mirrors are killed, paused and cut off, their calls fail or come twice or late, and both clusters lose
- * nodes and move streams. The standby must show a prefix at all times, and all once it is healed. In a second storm it is promoted.
+ * nodes and move streams, and the standby's are recovered by force. The standby must show a prefix at all times, and all once it is healed. In a second storm it is promoted.
  */
 class MirrorStormTest {
     static LongStream seeds() {
@@ -58,6 +58,10 @@ class MirrorStormTest {
         private boolean storming;
         private boolean mayIntrude = true;
         private boolean promoting;
+
+        /** Until the mirror has caught up again, the standby may lack what it had. */
+        private boolean hasLostDisk;
+
         private int faultsOpen;
 
         Storms(long seed) {
@@ -75,6 +79,10 @@ class MirrorStormTest {
             runFor(ofSeconds(3));
             startMirror();
             storm(ofSeconds(25));
+            if (dice.chance(0.5)) {
+                loseDiskOfStandby();
+                storm(ofSeconds(8));
+            }
             writing = false;
             heal();
             clusters.eventually(() -> streams.stream().allMatch(MirroredStream::isIdle));
@@ -83,6 +91,8 @@ class MirrorStormTest {
             assertThat(clusters.report().problems()).isEmpty();
             assertThat(contents(clusters.standby)).isEqualTo(contents(clusters.source));
 
+            streams.forEach(MirroredStream::forgetShown);
+            hasLostDisk = false;
             mayIntrude = false;
             writing = true;
             storm(ofSeconds(dice.between(1, 8)));
@@ -125,6 +135,17 @@ class MirrorStormTest {
             clusters.callFaults = 0;
             clusters.eventually(() -> faultsOpen == 0);
             mirrors.forEach(MirrorProcess::resume);
+        }
+
+        /** The writers and the mirrors go on while the standby's lost streams are recovered by force. */
+        private void loseDiskOfStandby() {
+            heal();
+            clusters.eventually(() -> clusters.standby.streams().stream().noneMatch(SimStream::isMoving));
+            hasLostDisk = true;
+            SimNode lost = dice.pick(clusters.standby.nodes());
+            clusters.loseStandbyNodes(lost::equals);
+            lost.wipeDisk();
+            lost.start();
         }
 
         /** Some mirror sleeps through it, and an attempt may be killed at any step. */
@@ -208,9 +229,15 @@ class MirrorStormTest {
                         long promisedMillis = report.filter(last -> last.phase() == MirrorReport.Phase.FOLLOWING)
                                 .map(last -> askedMillis - last.lagMillis())
                                 .orElse(0L);
+                        var check = stream.checkOfRead(promisedMillis);
                         return TwoClusters.read(clusters.standby, stream.name)
-                                .thenAccept(shown ->
-                                        shown.ifPresent(events -> stream.requirePrefix(events, promisedMillis)));
+                                .thenAccept(shown -> shown.ifPresent(events -> {
+                                    if (hasLostDisk) {
+                                        stream.requirePrefix(events, 0);
+                                    } else {
+                                        check.accept(events);
+                                    }
+                                }));
                     })
                     .exceptionally(this::note);
             if (dice.chance(0.05) && mayIntrude) {

@@ -114,6 +114,75 @@ class MirrorTest {
                 .isFalse();
     }
 
+    @Test
+    void eventsThatARecoveryAtTheSourceGivesUpStayOnTheStandbyUntilTheSourceDeletesALaterOne() {
+        TwoClusters clusters = new TwoClusters(13, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("d");
+        var _ = clusters.newProcess().mirror("");
+        for (int i = 0; i < 3; i++) {
+            stream.appendAndAwaitAck("e" + i);
+        }
+        clusters.awaitCaughtUp();
+        List<String> before = TwoClusters.contentsOf(clusters.standby, stream.name());
+        SimNode owner = clusters.source.node("d");
+        owner.crash();
+        owner.retire();
+        clusters.world.runFor(ofSeconds(10));
+
+        stream.recoverOn("a", 3);
+        clusters.world.runFor(ofSeconds(15));
+
+        assertThat(stream.record().retention().firstPosition()).isEqualTo(3);
+        assertThat(TwoClusters.contentsOf(clusters.standby, stream.name())).isEqualTo(before);
+        assertThat(clusters.report().count(true)).isOne();
+        stream.appendAndAwaitAck("deleted");
+        stream.appendAndAwaitAck("later");
+        retain(clusters.source, stream.name(), new RetentionChange(4, null, false));
+        clusters.awaitCaughtUp();
+        assertThat(clusters.report().problems()).isEmpty();
+        requireEqual(clusters, stream.name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStandbyStaysClosedThroughTheRecoveryOfAllItsStreamsAndOpensWithThePromotion(boolean mirrorGoesOn) {
+        TwoClusters clusters = new TwoClusters(14, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        clusters.awaitCaughtUp();
+        if (!mirrorGoesOn) {
+            mirror.kill();
+        }
+        clusters.source.stream("unmirrored").appendAndAwaitAck("a", "b");
+        String survivor = clusters.standby.nodes().stream()
+                .map(SimNode::name)
+                .filter(name -> !clusters.standby.stream(stream.name()).quorum().contains(name))
+                .findFirst()
+                .orElseThrow();
+
+        clusters.loseStandbyNodes(node -> !node.name().equals(survivor));
+
+        EventBlock own = EventBlock.of(List.of(EVENT));
+        for (StreamName name : List.of(stream.name(), StreamName.of("new"))) {
+            assertThat(clusters.standby.await(TwoClusters.call(
+                            clusters.standby, (core, to) -> core.append(name, Request.ANY_POSITION, own, 1_000, to))))
+                    .isInstanceOf(Response.Failure.class);
+        }
+        if (mirrorGoesOn) {
+            clusters.awaitCaughtUp();
+            assertThat(clusters.report().problems()).isEmpty();
+            requireEqual(clusters, stream.name());
+        }
+        promote(clusters);
+        assertThat(clusters.standby.await(TwoClusters.call(
+                        clusters.standby, (core, to) -> core.append(stream.name(), Request.ANY_POSITION, own, 9_000, to))))
+                .isInstanceOf(Response.Appended.class);
+        assertThat(clusters.isToldLost(StreamName.of("unmirrored"), new Checkpoint(2, 0, null)))
+                .isEqualTo(!mirrorGoesOn);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"it falls behind", "its group is deleted", "the feed is made anew"})
     void newsThatTheFeedHasLostIsMadeUpFor(String loss) {

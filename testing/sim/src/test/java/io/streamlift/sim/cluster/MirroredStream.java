@@ -39,7 +39,7 @@ final class MirroredStream {
     private final TwoClusters clusters;
     private final Dice dice;
 
-    /** Such a limit is never lifted, since the standby may by then have let events expire. */
+    /** Whether it may be given an age limit. */
     private final boolean expires;
 
     private final List<Event> events = new ArrayList<>();
@@ -50,6 +50,13 @@ final class MirroredStream {
     private final NavigableMap<Long, Long> acknowledged = new TreeMap<>(Map.of(0L, 0L));
 
     private long mayBeGoneBelow;
+
+    /** The last end at which a truncation has left the source's stream empty. */
+    private long emptiedAt;
+
+    /** The furthest end that a read of the standby has shown. */
+    private long shownEnd;
+
     private long maxCount;
     private long revision;
     private boolean deleted;
@@ -78,7 +85,7 @@ final class MirroredStream {
             truncate(dice.chance(0.5) ? events.size() : dice.between(0, events.size()));
         } else if (kind < 22) {
             limit(dice.pick(List.of(0, 0, 1, 5)));
-        } else if (kind < 34 && mayBeGoneBelow < events.size() && !expires) {
+        } else if (kind < 34 && mayBeGoneBelow < events.size()) {
             erase(dice.between(0, events.size() - 1));
         } else if (kind == 34) {
             // More than one read gives, by their number or their size.
@@ -98,12 +105,30 @@ final class MirroredStream {
 
     void truncate(long before) {
         mayBeGoneBelow = Math.max(mayBeGoneBelow, before);
+        emptiedAt = before == events.size() ? before : emptiedAt;
         retain(new RetentionChange(before, null, false), () -> {});
     }
 
     void deleteForGood() {
         deleted = true;
         retain(new RetentionChange(Request.END, null, true), () -> {});
+    }
+
+    /** Gives what holds a read of the standby that begins now against the source's history, as {@link #requirePrefix} does. */
+    Consumer<List<StoredEvent>> checkOfRead(long promisedMillis) {
+        long endBefore = shownEnd;
+        return shown -> {
+            assertThat(!shown.isEmpty() || endBefore == 0 || deleted || expires || emptiedAt >= endBefore)
+                    .as(name + " has become empty on the standby, though it never was at the source")
+                    .isTrue();
+            requirePrefix(shown, promisedMillis);
+            shownEnd = shown.isEmpty() ? shownEnd : Math.max(shownEnd, shown.getLast().position() + 1);
+        };
+    }
+
+    /** The standby has lost a disk. */
+    void forgetShown() {
+        shownEnd = 0;
     }
 
     /** Holds one read of the standby against the source's history. It must have all that was acknowledged before that time of day. */
@@ -194,6 +219,7 @@ final class MirroredStream {
                 TwoClusters.call(clusters.standby, (core, to) -> core.append(name, expected, block, 1_000, to)));
     }
 
+    /** Under an age limit the stream may have become empty, and so take no erasure. Only the answer shows that. */
     private void erase(long position) {
         if (!events.get((int) position).type().equals(Erasure.TYPE)) {
             erasedAt.putIfAbsent(position, (long) events.size());
@@ -203,7 +229,7 @@ final class MirroredStream {
     }
 
     private void limit(long count) {
-        var change = new RetentionChange(0, new RetentionChange.Limits(expires ? AGE_MILLIS : 0, count), false);
+        var change = new RetentionChange(0, new RetentionChange.Limits(expires && dice.chance(0.7) ? AGE_MILLIS : 0, count), false);
         long before = maxCount;
         // Either limit may be in force until the answer, and nothing is appended meanwhile.
         maxCount = count == 0 ? before : count;
@@ -224,6 +250,12 @@ final class MirroredStream {
         applyCount();
         long expected = block.hasMarks() ? Request.ANY_POSITION : position;
         repeat((core, to) -> core.append(name, expected, block, 10_000, to), answer -> {
+            if (block.hasMarks() && expires && !(answer instanceof Response.Appended)) {
+                appends.remove(position);
+                events.removeLast();
+                erasedAt.values().remove(position);
+                return;
+            }
             assertThat(answer).isEqualTo(new Response.Appended(answer.id(), position, events.size()));
             acknowledged.put(clusters.wallMillis(), (long) events.size());
         });

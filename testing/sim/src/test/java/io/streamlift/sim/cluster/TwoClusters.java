@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,21 @@ final class TwoClusters {
         enabled.addCollector();
         source.runUntil(enabled::isActive);
         return enabled;
+    }
+
+    /** Retires those nodes by force, and recovers every stream that is then lost from whatever is left. */
+    void loseStandbyNodes(Predicate<SimNode> isLost) {
+        for (SimNode node : standby.nodes().stream().filter(isLost).toList()) {
+            node.crash();
+            node.retire();
+        }
+        world.runFor(Duration.ofSeconds(10));
+        SimNode heir = standby.nodes().stream().filter(isLost.negate()).findFirst().orElseThrow();
+        for (SimStream stream : List.copyOf(standby.streams())) {
+            if (stream.needsRecovery()) {
+                stream.recover(stream.planRecovery(List.of()), heir);
+            }
+        }
     }
 
     MirrorProcess newProcess() {

@@ -81,6 +81,33 @@ class ImportTest {
         assertThat(page.events().bytes()).isEqualTo(EventBlock.concat(imported).bytes());
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "true, 3"})
+    void oldEventsThatFollowYoungOnesMakeThoseNoOlder(boolean restarts, int factor) {
+        var cluster = SimulatedCluster.of(1, "a", "b", "c");
+        long now = timeOfDay(cluster);
+        create(cluster, factor, HOUR);
+        // Enough for them to be sealed into history.
+        assertThat(appendAnywhere(cluster, appendOf(100, 200, 0))).isInstanceOf(Response.Appended.class);
+        if (restarts) {
+            cluster.runFor(Duration.ofMinutes(6));
+            cluster.nodes().forEach(SimNode::crash);
+            cluster.heal();
+        }
+
+        var births = new ImportedBirths(0, List.of(now - 48 * HOUR));
+        Response imported = cluster.client()
+                .callUnchecked((core, to) -> core.append(
+                        STREAM, FIRST + 200, event(1, now - 48 * HOUR), Limits.MAX_TIME_MILLIS, births, TIMEOUT_MILLIS, to));
+
+        assertThat(imported).isInstanceOf(Response.Appended.class);
+        for (SimNode node : cluster.nodes()) {
+            assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST);
+            node.crash();
+            cluster.heal();
+        }
+    }
+
     @Test
     void agesCountFromTheEventsOwnTimesThoughEveryNodesClockIsADayFast() {
         var cluster = SimulatedCluster.of(1, "a", "b", "c");
