@@ -11,6 +11,8 @@ Four things make that harder than a feed group that imports what it is given.
 3. The feed does not announce limits or metadata, and its items have lost the borders of appends.
 4. A forced recovery may give positions to other events between any two calls.
 
+Later work replaced how [gaps are filled and events expire](mirror-steps.md), and how [the lag is measured](mirror-evidence.md).
+
 ## The feed only names streams
 
 | option | verdict |

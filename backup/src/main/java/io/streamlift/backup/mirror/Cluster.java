@@ -161,7 +161,8 @@ final class Cluster {
      * Empty unless this call has made the change, to the record of that epoch. An import makes no epoch, so limits are set only if the
      * stream has that end too. A late change could otherwise take events that the source never had under those limits.
      */
-    CompletableFuture<Optional<Response.Retained>> change(StreamName stream, int epoch, long end, RetentionChange change) {
+    CompletableFuture<Optional<Response.Retained>> change(
+            StreamName stream, int epoch, long end, RetentionChange change) {
         long expected = change.limits() == null ? Request.ANY_POSITION : end;
         return send(0, (core, to) -> core.retain(stream, expected, change.onlyIn(epoch), changeMillis, to))
                 .thenApply(answer -> isOvertaken(answer)

@@ -1,6 +1,5 @@
 package io.streamlift.backup.mirror;
 
-import io.streamlift.protocol.cluster.StreamMode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +9,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.MirrorReport.Phase;
@@ -69,7 +69,8 @@ public final class Promotion {
 
     /** Completes once each stream has been opened or has failed. */
     public CompletableFuture<Boolean> openStreams(String prefix, Listener listener) {
-        // The source may have had streams that the standby lacks. A recovery of the mark may have opened it without this.
+        // The source may have had streams that the standby lacks. A recovery of the mark may have opened it without
+        // this.
         return standby.ask(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class)
                 .thenCompose(_ -> openMark())
                 .thenCompose(_ -> new Walk(STREAMS_AT_ONCE, null, after -> pageAfter(after, listener)).run());

@@ -1,8 +1,8 @@
 package io.streamlift.backup.mirror;
 
-import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.GoneIds;
 
@@ -23,7 +23,7 @@ final class StandbyRecords {
 
     /** Whether the standby's restore is the one for that source, whatever its note. */
     static boolean remembers(ForcedRecovery own, StreamRecord source, GoneIds gone) {
-        return own.isRestore() && StandbyNote.NONE.on(own).equals(recoveryFor(source, own.epoch(), gone));
+        return own.isRestore() && new StandbyNote.None().on(own).equals(recoveryFor(source, own.epoch(), gone));
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.streamlift.backup.mirror;
 
-import io.streamlift.protocol.cluster.StandbyNote;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.core.RetentionChange;
@@ -9,6 +8,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.stream.EventBlock;
@@ -135,7 +135,7 @@ final class StandbyStream {
     private CompletableFuture<Boolean> dropSkip(Cluster standby) {
         return record.firstKept(end) > retention().firstKept(end)
                 ? completedFuture(knownIf(false))
-                : remember(standby, StandbyNote.NONE.on(record.recovery()));
+                : remember(standby, new StandbyNote.None().on(record.recovery()));
     }
 
     /** Fills some of the positions below that one, whose events the source no longer has. The stream's age limit must hide them. */

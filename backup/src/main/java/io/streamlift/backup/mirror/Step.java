@@ -65,7 +65,8 @@ record Step(long position, EventBlock events, long gap, boolean restarts, boolea
 
     /** The births of {@link #toImport}. A stand-in is as old as the first event, or it would age those before it. */
     ImportedBirths withStandIns(ImportedBirths births) {
-        List<Long> millis = new ArrayList<>(Collections.nCopies((int) gap, births.millis().getFirst()));
+        List<Long> millis =
+                new ArrayList<>(Collections.nCopies((int) gap, births.millis().getFirst()));
         millis.addAll(births.millis());
         return new ImportedBirths(births.beforeMillis(), millis);
     }

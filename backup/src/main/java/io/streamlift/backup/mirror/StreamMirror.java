@@ -1,7 +1,5 @@
 package io.streamlift.backup.mirror;
 
-import io.streamlift.protocol.cluster.StreamMode;
-import io.streamlift.protocol.cluster.StandbyNote;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,6 +12,8 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StandbyNote;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -264,7 +264,11 @@ final class StreamMirror {
      * @param dropsOld whether the events that the standby shows must go before any others come
      */
     private CompletableFuture<Boolean> follow(Response.Page page, Response.Surveyed state, boolean dropsOld) {
-        Step step = Step.of(copy, page, state, context.watch().hasFifthVersion() && state.nextPosition() <= StandbyNote.MAX_POSITION);
+        Step step = Step.of(
+                copy,
+                page,
+                state,
+                context.watch().hasFifthVersion() && state.nextPosition() <= StandbyNote.MAX_POSITION);
         Supplier<CompletableFuture<Boolean>> rest = () -> follow(page, state, dropsOld);
         if (step.gap() > MAX_GAP_EVENTS) {
             throw MirrorException.diverged("the source has deleted over " + MAX_GAP_EVENTS
@@ -417,7 +421,8 @@ final class StreamMirror {
             if (page.events().count() > 0
                     && page.firstPosition() < first
                     && !limits.hasExpired(
-                            ages.birthOf(first - 1, page.events().timeMillis(0), wallMillis, context.nowMillis()), wallMillis + EXPIRY_SLACK_MILLIS)) {
+                            ages.birthOf(first - 1, page.events().timeMillis(0), wallMillis, context.nowMillis()),
+                            wallMillis + EXPIRY_SLACK_MILLIS)) {
                 throw MirrorException.diverged(
                         "the standby has deleted the events below " + first + ", but the source keeps some");
             }
@@ -449,7 +454,8 @@ final class StreamMirror {
 
     /** Whether the standby's record has the source's last recovery. */
     private boolean isRecorded(Response.Surveyed state) {
-        return copy.record().recovery().earlierEpoch() == state.record().recovery().epoch();
+        return copy.record().recovery().earlierEpoch()
+                == state.record().recovery().epoch();
     }
 
     /** The standby keeps its events, which may be the only copies. Deletions still apply, and no position of the source is trusted on it. */

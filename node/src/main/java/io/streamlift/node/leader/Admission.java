@@ -1,6 +1,5 @@
 package io.streamlift.node.leader;
 
-import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.node.call.Call;
 import io.streamlift.node.dedup.RecentIds;
 import io.streamlift.node.dedup.RetryDetector;
@@ -8,6 +7,7 @@ import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.stream.EventBlock;
 
 /**

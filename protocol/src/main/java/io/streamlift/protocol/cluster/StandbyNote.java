@@ -5,8 +5,6 @@ package io.streamlift.protocol.cluster;
  * leaves that beyond every position, which is all that a reader of the fourth release asks of it.
  */
 public sealed interface StandbyNote {
-    StandbyNote NONE = new None();
-
     /** A note has no room for a later position. */
     long MAX_POSITION = 1L << 60;
 
@@ -23,7 +21,7 @@ public sealed interface StandbyNote {
 
     static StandbyNote of(ForcedRecovery recovery) {
         if (!recovery.isStandby() || recovery.source() == ForcedRecovery.STANDBY_CUT || !recovery.isRestore()) {
-            return NONE;
+            return new None();
         }
         long code = ForcedRecovery.STANDBY_CUT - 1 - recovery.source();
         return code % 2 == 0 ? new Skip(code / 2) : new Lost(code / 2);

@@ -42,7 +42,9 @@ public record ImportedBirths(long beforeMillis, List<Long> millis) {
                 ? this
                 : new ImportedBirths(
                         leastMillis,
-                        millis.stream().map(birth -> Math.max(birth, leastMillis)).toList());
+                        millis.stream()
+                                .map(birth -> Math.max(birth, leastMillis))
+                                .toList());
     }
 
     public ImportedBirths from(int index) {

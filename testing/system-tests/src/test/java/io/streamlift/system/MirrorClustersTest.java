@@ -2,16 +2,12 @@ package io.streamlift.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.backup.mirror.Mirror;
-import io.streamlift.backup.mirror.Mirrors;
-import io.streamlift.backup.run.Pacer;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
-import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
@@ -23,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,7 +44,7 @@ class MirrorClustersTest {
                     .mapToObj(index -> new RandomStream(source, "s/%02d".formatted(index), random.split()))
                     .toList();
 
-            try (InThisProcess mirror = new InThisProcess(source, standby)) {
+            try (MirrorInThisProcess mirror = new MirrorInThisProcess(source, standby, "")) {
                 for (int cut = 0; cut < CUTS; cut++) {
                     StreamliftClient side = random.nextBoolean() ? mirror.toSource : mirror.toStandby;
                     side.disconnect(Duration.ofMillis(random.nextInt(100, 2_000)));
@@ -177,16 +172,13 @@ class MirrorClustersTest {
         return cluster.local.admin().token();
     }
 
+    /** The clusters must be equal as soon as the lags say so. */
     private static void awaitEqual(TestCluster source, TestCluster standby, String prefix) throws InterruptedException {
-        Map<String, List<String>> wanted = withoutFactors(StreamContents.under(source, prefix));
-        // First the names, since a stream cannot be described while it is deleted for good.
-        TestCluster.eventually(
-                "the standby has the source's streams",
-                () -> namesOn(standby, prefix).equals(namesOn(source, prefix)));
-        TestCluster.eventually(
-                "the standby has all that the source has",
-                () -> standby.cli("mirror status").exitCode() == 0
-                        && withoutFactors(StreamContents.under(standby, prefix)).equals(wanted));
+        TestCluster.eventually("the mirror has started", () -> standby.cli("mirror status").exitCode() == 0);
+        MirrorInThisProcess.awaitCurrent(standby);
+        assertThat(namesOn(standby, prefix)).isEqualTo(namesOn(source, prefix));
+        assertThat(withoutFactors(StreamContents.under(standby, prefix)))
+                .isEqualTo(withoutFactors(StreamContents.under(source, prefix)));
     }
 
     /** With those that are deleted for good, and whether they are. */
@@ -220,50 +212,6 @@ class MirrorClustersTest {
                     .contains("(stopped)");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** A mirror whose connections the test can cut. */
-    private static final class InThisProcess implements Mirrors.Observer, AutoCloseable {
-        final StreamliftClient toSource;
-        final StreamliftClient toStandby;
-        private final Pacer pacer = Pacer.fixed(0);
-        private final CompletableFuture<Runnable> stop = new CompletableFuture<>();
-        private final CompletableFuture<Void> ended;
-
-        InThisProcess(TestCluster source, TestCluster standby) {
-            toSource = source.connect();
-            toStandby = standby.connect();
-            ended = CompletableFuture.runAsync(
-                    () -> Mirrors.run(
-                            toSource,
-                            toStandby,
-                            pacer,
-                            new Mirror.Options("", 0, TestCluster.PATIENCE.toMillis()),
-                            this),
-                    Thread::startVirtualThread);
-            CompletableFuture.anyOf(stop, ended).join();
-        }
-
-        @Override
-        public void started(Runnable action) {
-            stop.complete(action);
-        }
-
-        @Override
-        public void reported(MirrorReport report) {}
-
-        @Override
-        public void note(String sentence) {}
-
-        @Override
-        public void close() {
-            try (toSource;
-                    toStandby;
-                    pacer) {
-                stop.join().run();
-                ended.join();
-            }
         }
     }
 }

@@ -84,7 +84,8 @@ class MirrorLagTest {
         stream.appendAndAwaitAck("dropped");
         long acknowledgedMillis = clusters.wallMillis();
 
-        clusters.source.runUntil(() -> clusters.source.node("d").stats().getOrDefault("feed_notices_total", 0L) > offered);
+        clusters.source.runUntil(
+                () -> clusters.source.node("d").stats().getOrDefault("feed_notices_total", 0L) > offered);
         clusters.feed.collectors().forEach(FeedProcess::pause);
         clusters.feed.addCollector();
 
@@ -124,7 +125,8 @@ class MirrorLagTest {
         Backup old = standby.node("y").backUp();
         stream.appendAndAwaitAck("lost");
         clusters.world.runFor(ofSeconds(15));
-        assertThat(standby.await(TwoClusters.read(standby, stream.name())).orElseThrow()).hasSize(2);
+        assertThat(standby.await(TwoClusters.read(standby, stream.name())).orElseThrow())
+                .hasSize(2);
         standby.node("z").crash();
         standby.node("y").restore(old);
         standby.registry().start();

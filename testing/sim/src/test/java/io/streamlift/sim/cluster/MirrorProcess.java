@@ -1,6 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import org.jspecify.annotations.Nullable;
 import io.streamlift.backup.mirror.Link;
 import io.streamlift.backup.mirror.Mirror;
 import io.streamlift.backup.mirror.Promotion;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A process with a client of each cluster, which runs the real mirror or a real promotion. Its calls may fail, be repeated or be held up. */
 final class MirrorProcess {
@@ -155,7 +155,8 @@ final class MirrorProcess {
     /** A call is opaque, so only its caller shows what it is. */
     private static boolean isChangingRetention() {
         return StackWalker.getInstance()
-                .walk(frames -> frames.limit(5).anyMatch(frame -> frame.getMethodName().equals("change")));
+                .walk(frames ->
+                        frames.limit(5).anyMatch(frame -> frame.getMethodName().equals("change")));
     }
 
     private void later(Runnable task) {

@@ -59,7 +59,8 @@ class MirrorStepsTest {
                     if (reads.size() < 20_000) {
                         // One page, since several may each be of another state.
                         var _ = TwoClusters.call(
-                                        clusters.standby, (core, to) -> core.read(stream.name(), 0, 100, false, 1, 9_000, to))
+                                        clusters.standby,
+                                        (core, to) -> core.read(stream.name(), 0, 100, false, 1, 9_000, to))
                                 .thenAccept(answer -> {
                                     if (answer instanceof Response.Page page) {
                                         reads.add(page.events().toEvents(page.firstPosition()));
@@ -75,7 +76,9 @@ class MirrorStepsTest {
 
         streams.forEach(stream -> reads.add(shown(stream)));
         for (List<StoredEvent> events : reads) {
-            assertThat(events).isNotEmpty().noneMatch(stored -> stored.event().type().equals("$expired"));
+            assertThat(events)
+                    .isNotEmpty()
+                    .noneMatch(stored -> stored.event().type().equals("$expired"));
             assertThat(events.size() == 1 || events.getFirst().position() > 0)
                     .as("an event that was deleted shows beside later ones")
                     .isTrue();

@@ -177,7 +177,8 @@ class MirrorTest {
         }
         promote(clusters);
         assertThat(clusters.standby.await(TwoClusters.call(
-                        clusters.standby, (core, to) -> core.append(stream.name(), Request.ANY_POSITION, own, 9_000, to))))
+                        clusters.standby,
+                        (core, to) -> core.append(stream.name(), Request.ANY_POSITION, own, 9_000, to))))
                 .isInstanceOf(Response.Appended.class);
         assertThat(clusters.isToldLost(StreamName.of("unmirrored"), new Checkpoint(2, 0, null)))
                 .isEqualTo(!mirrorGoesOn);
@@ -333,6 +334,36 @@ class MirrorTest {
 
         assertThat(TwoClusters.contentsOf(clusters.standby, stream.name))
                 .containsExactly("true " + Retention.EVERYTHING.from(10_001) + " to 10001", "no metadata");
+    }
+
+    @Test
+    void aStandbyThatGrowsGivesNewStreamsTheFactorOfTheirSource() {
+        TwoClusters clusters = new TwoClusters(15, ofHours(1));
+        clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(4));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        SimNode added = clusters.standby.addNode("w", Hardware.ordinary("zone", 1));
+        added.start();
+        clusters.world.runFor(ofSeconds(5));
+
+        clusters.source.stream("later").appendAndAwaitAck("first");
+        clusters.awaitCaughtUp();
+
+        assertThat(clusters.standby.stream("later").record().factor()).isEqualTo(4);
+    }
+
+    @Test
+    void theStandbysNodesStoreAStreamThatWasDeletedBeforeTheCopy() {
+        TwoClusters clusters = new TwoClusters(16, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        retain(clusters.source, stream.name(), new RetentionChange(Request.END, null, true));
+
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+
+        SimStream copy = clusters.standby.stream(stream.name());
+        assertThat(copy.inspectOn(copy.quorum().getFirst()).record().retention().deleted()).isTrue();
     }
 
     @Test

@@ -122,7 +122,9 @@ final class MirroredStream {
                     .as(name + " has become empty on the standby, though it never was at the source")
                     .isTrue();
             requirePrefix(shown, promisedMillis);
-            shownEnd = shown.isEmpty() ? shownEnd : Math.max(shownEnd, shown.getLast().position() + 1);
+            shownEnd = shown.isEmpty()
+                    ? shownEnd
+                    : Math.max(shownEnd, shown.getLast().position() + 1);
         };
     }
 
@@ -229,7 +231,8 @@ final class MirroredStream {
     }
 
     private void limit(long count) {
-        var change = new RetentionChange(0, new RetentionChange.Limits(expires && dice.chance(0.7) ? AGE_MILLIS : 0, count), false);
+        var change = new RetentionChange(
+                0, new RetentionChange.Limits(expires && dice.chance(0.7) ? AGE_MILLIS : 0, count), false);
         long before = maxCount;
         // Either limit may be in force until the answer, and nothing is appended meanwhile.
         maxCount = count == 0 ? before : count;

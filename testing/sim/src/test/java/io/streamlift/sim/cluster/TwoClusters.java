@@ -1,6 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A source with a feed, and a cluster to be its standby, in one world. */
 final class TwoClusters {
@@ -72,7 +72,8 @@ final class TwoClusters {
             node.retire();
         }
         world.runFor(Duration.ofSeconds(10));
-        SimNode heir = standby.nodes().stream().filter(isLost.negate()).findFirst().orElseThrow();
+        SimNode heir =
+                standby.nodes().stream().filter(isLost.negate()).findFirst().orElseThrow();
         for (SimStream stream : List.copyOf(standby.streams())) {
             if (stream.needsRecovery()) {
                 stream.recover(stream.planRecovery(List.of()), heir);

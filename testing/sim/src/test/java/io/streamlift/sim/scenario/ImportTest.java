@@ -98,7 +98,13 @@ class ImportTest {
         var births = new ImportedBirths(0, List.of(now - 48 * HOUR));
         Response imported = cluster.client()
                 .callUnchecked((core, to) -> core.append(
-                        STREAM, FIRST + 200, event(1, now - 48 * HOUR), Limits.MAX_TIME_MILLIS, births, TIMEOUT_MILLIS, to));
+                        STREAM,
+                        FIRST + 200,
+                        event(1, now - 48 * HOUR),
+                        Limits.MAX_TIME_MILLIS,
+                        births,
+                        TIMEOUT_MILLIS,
+                        to));
 
         assertThat(imported).isInstanceOf(Response.Appended.class);
         for (SimNode node : cluster.nodes()) {

@@ -1,0 +1,11 @@
+# Mirrored events got wrong ages
+
+**Found by** two outside tests, by models.
+
+**How it showed.** After one event that was stamped a year ahead, a promoted standby showed 21,000 expired events. With the mirror's clock an hour fast, it showed events for an hour too long.
+
+**Cause.** Births were left out where they matched the page's stamps, and the leader then went by the stream's latest stamp. Births were also times on the mirror's clock, which the leader subtracted from the earlier of two clocks.
+
+**Fix.** `SourceAges` always sends births, made from the ages that the source's leader measured. The standby's leader subtracts them from the same clock.
+
+**Test.** `MirrorStepsTest`: `oneEventFromTheFutureKeepsNoLaterPageYoung` and `agesArriveWhateverTheMirrorsClockSays`.
