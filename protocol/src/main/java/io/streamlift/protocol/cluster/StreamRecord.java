@@ -73,7 +73,9 @@ public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention 
     /** The first position that is kept of the stream with that committed end, by every rule but age. */
     public long firstKept(long end) {
         long first = retention.firstKept(end);
-        return recovery.isStandby() && StandbyNote.of(recovery) instanceof StandbyNote.Skip skip && end > skip.firstPosition()
+        return recovery.isStandby()
+                        && StandbyNote.of(recovery) instanceof StandbyNote.Skip skip
+                        && end > skip.firstPosition()
                 ? Math.max(first, skip.firstPosition())
                 : first;
     }

@@ -174,7 +174,8 @@ class MirrorClustersTest {
 
     /** The clusters must be equal as soon as the lags say so. */
     private static void awaitEqual(TestCluster source, TestCluster standby, String prefix) throws InterruptedException {
-        TestCluster.eventually("the mirror has started", () -> standby.cli("mirror status").exitCode() == 0);
+        TestCluster.eventually(
+                "the mirror has started", () -> standby.cli("mirror status").exitCode() == 0);
         MirrorInThisProcess.awaitCurrent(standby);
         assertThat(namesOn(standby, prefix)).isEqualTo(namesOn(source, prefix));
         assertThat(withoutFactors(StreamContents.under(standby, prefix)))

@@ -363,7 +363,8 @@ class MirrorTest {
         clusters.awaitCaughtUp();
 
         SimStream copy = clusters.standby.stream(stream.name());
-        assertThat(copy.inspectOn(copy.quorum().getFirst()).record().retention().deleted()).isTrue();
+        assertThat(copy.inspectOn(copy.quorum().getFirst()).record().retention().deleted())
+                .isTrue();
     }
 
     @Test
