@@ -21,6 +21,7 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that a mirror makes on one cluster. They fail with a {@link MirrorException}. */
@@ -73,6 +74,16 @@ final class Cluster {
     CompletableFuture<ClusterView> view() {
         return send(0, (core, to) -> core.fetchView(changeMillis, to))
                 .thenApply(answer -> expect(Response.View.class, answer).view());
+    }
+
+    CompletableFuture<Integer> version() {
+        return ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
+                .thenApply(reply -> reply.versions().cluster());
+    }
+
+    /** Gives that node's answer, or the failure to get one. */
+    CompletableFuture<Response> askNode(int node, LongFunction<Request> question) {
+        return send(0, (core, to) -> core.askNode(node, question, questionMillis, to));
     }
 
     <R extends RegistryReply> CompletableFuture<R> ask(AdminRequest request, Class<R> kind) {
@@ -146,9 +157,14 @@ final class Cluster {
                         && expect(Response.Appended.class, answer).firstPosition() == position);
     }
 
-    /** Empty unless this call has made the change, to the record of that epoch. */
-    CompletableFuture<Optional<Response.Retained>> change(StreamName stream, int epoch, RetentionChange change) {
-        return send(0, (core, to) -> core.retain(stream, Request.ANY_POSITION, change.onlyIn(epoch), changeMillis, to))
+    /**
+     * Empty unless this call has made the change, to the record of that epoch. An import makes no epoch, so limits are set only if the
+     * stream has that end too. A late change could otherwise take events that the source never had under those limits.
+     */
+    CompletableFuture<Optional<Response.Retained>> change(
+            StreamName stream, int epoch, long end, RetentionChange change) {
+        long expected = change.limits() == null ? Request.ANY_POSITION : end;
+        return send(0, (core, to) -> core.retain(stream, expected, change.onlyIn(epoch), changeMillis, to))
                 .thenApply(answer -> isOvertaken(answer)
                         ? Optional.empty()
                         : Optional.of(expect(Response.Retained.class, answer)).filter(Response.Retained::made));
