@@ -18,6 +18,8 @@
 
 **Streams from version 4.** Their rows record nothing. A row with at least two members that is owed more is taken to have excluded in its last settled epoch, and repair then asks for its mark like any other. The counts by shape leave that assumed value out of their keys, so no stored byte changes at the finalize and nothing is scanned.
 
+**A rebuilt registry.** The first version lost the fact with the registry, unless an export or an excluded node's inventory showed the owed factor. A second exclusion or a missing directory then lost the events as before. An inventory now says which replicas wait for all that stayed.
+
 **Wrong guesses.**
 
 - The first plan asked for the mark only where a majority can lack an event, which is three members of five. But a retirement in any other stream would then have had its excluded copies saved whole, months later.

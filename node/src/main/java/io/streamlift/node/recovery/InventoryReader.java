@@ -107,7 +107,7 @@ public final class InventoryReader {
     private Inventory.Entry salvaged(StreamName stream) {
         ReplicaState state = salvage.stateOf(stream);
         return state == null
-                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true)
+                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true, false)
                 : entryOf(state);
     }
 
@@ -118,6 +118,7 @@ public final class InventoryReader {
                 record,
                 state.hasLeft() || record.lists(head.node()),
                 state.promised().joint() && state.promised().epoch() == record.epoch(),
-                false);
+                false,
+                state.waitsFor().contains(head.node()));
     }
 }

@@ -39,17 +39,24 @@ public record Inventory(
      * @param holdsCopy whether the node must be told if the stream has left it
      * @param promisedJoint whether it has promised a joint ballot in its record's epoch, as a promotion needs
      * @param damaged whether damage may hide a later record
+     * @param awaitsStayers whether it has stayed in an exclusion, and counts only beside all others that did
      */
     public record Entry(
-            StreamName stream, StreamRecord record, boolean holdsCopy, boolean promisedJoint, boolean damaged) {
+            StreamName stream, StreamRecord record, boolean holdsCopy, boolean promisedJoint, boolean damaged, boolean awaitsStayers) {
+        /** Stands for {@link #holdsCopy}, which such a replica does, so that the fourth release can read the entry. */
+        private static final int AWAITS_STAYERS = 2;
+
         public static Entry read(WireReader in) {
-            return new Entry(StreamName.read(in), StreamRecord.read(in), in.bool(), in.bool(), in.bool());
+            StreamName stream = StreamName.read(in);
+            StreamRecord record = StreamRecord.read(in);
+            int copy = in.u8();
+            return new Entry(stream, record, copy != 0, in.bool(), in.bool(), copy == AWAITS_STAYERS);
         }
 
         public void write(WireWriter out) {
             stream.write(out);
             record.write(out);
-            out.bool(holdsCopy);
+            out.u8(awaitsStayers ? AWAITS_STAYERS : holdsCopy ? 1 : 0);
             out.bool(promisedJoint);
             out.bool(damaged);
         }

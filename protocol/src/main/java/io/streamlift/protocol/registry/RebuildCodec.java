@@ -12,6 +12,9 @@ import io.streamlift.protocol.wire.WireWriter;
 
 /** The requests around the rebuild of a registry, from 112. */
 final class RebuildCodec {
+    /** Shares a number with a stream's owed factor. A registry of the fourth release refuses so high a factor. */
+    private static final int AWAITS_MARK = 0x40;
+
     private static final Union<RebuildStep> STEPS = steps();
 
     private RebuildCodec() {}
@@ -123,10 +126,14 @@ final class RebuildCodec {
     }
 
     private static RebuildStep.Stream readStream(WireReader in) {
+        StreamName name = StreamName.read(in);
+        StreamRecord record = StreamRecord.read(in);
+        int owed = in.varint();
         return new RebuildStep.Stream(
-                StreamName.read(in),
-                StreamRecord.read(in),
-                in.varint(),
+                name,
+                record,
+                owed & ~AWAITS_MARK,
+                (owed & AWAITS_MARK) != 0,
                 NodeList.read(in),
                 NodeList.read(in),
                 in.bool() ? StreamMetadata.read(in) : null);
@@ -135,7 +142,7 @@ final class RebuildCodec {
     private static void writeStream(RebuildStep.Stream stream, WireWriter out) {
         stream.name().write(out);
         stream.record().write(out);
-        out.varint(stream.owedFactor());
+        out.varint(stream.owedFactor() | (stream.awaitsMark() ? AWAITS_MARK : 0));
         stream.leftOn().write(out);
         stream.excluded().write(out);
         Optionals.write(stream.metadata(), out, StreamMetadata::write);

@@ -1,5 +1,7 @@
 package io.streamlift.protocol.registry;
 
+import java.util.function.IntPredicate;
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -64,6 +66,7 @@ public sealed interface RebuildStep {
      * A stream, with the record that it goes on under.
      *
      * @param owedFactor the factor that repair is to give it back, or 0
+     * @param awaitsMark whether a member says that they have yet to catch up after an exclusion
      * @param leftOn the nodes outside its quorum that still have a copy
      * @param excluded those of them whose copies may have acknowledged events that the stream has gone on without
      */
@@ -71,7 +74,23 @@ public sealed interface RebuildStep {
             StreamName name,
             StreamRecord record,
             int owedFactor,
+            boolean awaitsMark,
             NodeList leftOn,
             NodeList excluded,
-            @Nullable StreamMetadata metadata) {}
+            @Nullable StreamMetadata metadata) {
+        /** The former factor is not known, so it is taken to be the highest. */
+        public LastExclusion lastExclusion() {
+            return LastExclusion.assumed(record, awaitsMark ? Limits.MAX_FACTOR : owedFactor);
+        }
+
+        /** The members that cannot go on without one of those that are gone, although they are a majority. */
+        public NodeList strandedWithout(IntPredicate gone) {
+            NodeList rest = record.quorum().filter(gone.negate());
+            return awaitsMark
+                            && record.quorum().majority(rest::contains)
+                            && !LastExclusion.suffice(rest.size(), record.factor(), lastExclusion().formerFactor())
+                    ? rest
+                    : NodeList.EMPTY;
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package io.streamlift.registry.rebuild;
 
+import java.util.function.IntPredicate;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -92,7 +93,7 @@ public final class RebuildPlan {
         return streams;
     }
 
-    /** How many streams will be lost, apart from those that are deleted for good. */
+    /** How many streams will need a recovery, apart from those that are deleted for good. */
     public long lost() {
         return lost;
     }
@@ -140,7 +141,8 @@ public final class RebuildPlan {
         streams++;
         roster.noteListed(record.nodes().stream().max().orElseThrow());
         awaitingReset += record.recovery().awaitsReset() ? 1 : 0;
-        if (Quorums.isLost(record.quorum(), id -> !roster.goesOn(id))
+        IntPredicate gone = id -> !roster.goesOn(id);
+        if ((Quorums.isLost(record.quorum(), gone) || !stream.strandedWithout(gone).isEmpty())
                 && !record.retention().deleted()
                 && ++lost <= MAX_NAMED) {
             firstLost.add(stream.name());

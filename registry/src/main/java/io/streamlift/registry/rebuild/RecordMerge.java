@@ -1,5 +1,6 @@
 package io.streamlift.registry.rebuild;
 
+import io.streamlift.protocol.Limits;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.NodeList;
@@ -174,6 +175,8 @@ final class RecordMerge {
                 stream,
                 record,
                 owedFactor > record.factor() ? owedFactor : 0,
+                record.factor() < Limits.MAX_FACTOR
+                        && copies.stream().anyMatch(copy -> copy.entry.awaitsStayers() && record.quorum().contains(copy.node)),
                 leftOn,
                 leftOn.filter(roster::wasExcluded),
                 exported == null ? null : metadataOf(exported, record.retention()));

@@ -157,6 +157,10 @@ final class RebuildCommands {
                 "no registry would have that record of stream '" + stream + "'");
         Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0, null)
                 .withOwedFactor(saved.owedFactor());
+        if (tables.globals.hasFifthVersion()) {
+            row = row.withLastExclusion(saved.lastExclusion());
+            awaitRetiredStayer(saved);
+        }
         tables.records.replace(stream, Row.NONE, row);
         tables.census.add(Shape.of(row), 1);
         for (int i = 0; i < saved.leftOn().size(); i++) {
@@ -175,6 +179,14 @@ final class RebuildCommands {
         } else if (!record.retention().deleted() && !record.retention().hasLimitsOf(Retention.EVERYTHING)) {
             tables.metadata.noteLimitsAlone(stream, record);
         }
+    }
+
+    private void awaitRetiredStayer(RebuildStep.Stream saved) {
+        NodeList stranded = saved.strandedWithout(id -> nodes.get(id).isRetired());
+        saved.record().quorum().stream()
+                .mapToObj(nodes::get)
+                .filter(member -> member.isRetired() && !stranded.all(member.unvouched::contains))
+                .forEach(member -> nodes.setUnvouched(member.id(), member.unvouched.union(stranded)));
     }
 
     private boolean isQuorum(NodeList members) {

@@ -226,7 +226,7 @@ class RebuildCommandsTest {
                 List.of(),
                 NodeList.EMPTY,
                 false);
-        return new Listing<>("n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false)));
+        return new Listing<>("n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false, false)));
     }
 
     private static NodeRequest.Boot boot(int node, long position) {

@@ -1,5 +1,10 @@
 package io.streamlift.sim.scenario;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import static java.time.Duration.ofMillis;
+import io.streamlift.registry.rebuild.RebuildPlan;
+import io.streamlift.sim.cluster.SimRebuild;
+import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,6 +53,41 @@ class CatchUpAfterExclusionTest {
 
         assertThat(stream.tryReadAll()).isEmpty();
         cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("first", LAST);
+    }
+
+    /** The power fails again at once, so no directory has a trace of the former factor. */
+    @Test
+    void soItDoesOnceTheRegistryHasBeenRebuiltWithoutThem() {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        cluster.registry().onChange((_, record) -> {
+            if (record.factor() == 3 && !hasFailed.getAndSet(true)) {
+                cluster.world().after(ofMillis(100), () -> Stream.of(a, b).forEach(SimNode::crash));
+            }
+        });
+        SimStream stream = breakOffTheCatchUp(FIVE);
+        Stream.of(d, e).forEach(SimNode::wipeDisk);
+
+        assertThat(rebuild().lost()).isZero();
+        vouch();
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        cluster.healAndVerify();
+        assertThat(stream.readAll()).startsWith("first", LAST);
+    }
+
+    @Test
+    void aRebuildWithoutThatMemberNamesTheStreamAndLeavesItToARecovery() {
+        SimStream stream = breakOffTheCatchUp(FIVE);
+        c.wipeDisk();
+
+        assertThat(rebuild().firstLost()).containsExactly(stream.name());
+        vouch();
+
+        assertThat(stream.tryReadAll()).isEmpty();
+        cluster.heal();
+        cluster.runFor(ofSeconds(20));
+        stream.recover(stream.planRecovery(List.of()), c);
         assertThat(stream.readAll()).startsWith("first", LAST);
     }
 
@@ -189,6 +229,14 @@ class CatchUpAfterExclusionTest {
         vouch();
         assertThat(stream.quorum()).contains("a", "c").doesNotContain("d", "e");
         return stream;
+    }
+
+    private RebuildPlan rebuild() {
+        cluster.nodes().forEach(SimNode::crash);
+        RebuildPlan plan = requireNonNull(new SimRebuild(cluster).run(null));
+        Stream.of(a, b).forEach(SimNode::start);
+        cluster.runFor(ofSeconds(10));
+        return plan;
     }
 
     private void vouch() {
