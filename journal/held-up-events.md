@@ -19,6 +19,6 @@ The new birth is written as ordinary marks, which the journal already keeps in o
 
 **Cost.** A prompt frame costs one reading of the clock, and its entries a comparison. A loop notes up to 40,000 runs of events, and dates 10,000 a second again. Streams with no age limit may get one later, so they are noted too, but only 10,000 of them, and 500 a second are dated. None of this was timed.
 
-**What is left.** The holdup is not made good if the sender is never heard from afterwards, if the replica crashes first, or if those are the first frames that it ever had from that peer. A link that is always long delays every event by its length, which no two timers can measure.
+**What is left.** The holdup is not made good if the sender is never heard from afterwards, if the replica crashes first, or if those are the first frames that it ever had from that peer. [Ages in votes](bugs/held-up-event-outlives-its-sender.md) were added later for those cases. A link that is always long delays every event by its length, which no two timers can measure.
 
 **Tests.** `HeldUpEventsTest` holds events up by cuts, by pauses and in a copy, and requires each to go within a second and none early. Its cases of a real holdup fail without the rule. `LateArrivalsTest` has the wrong timers. `RandomHoldupsTest` draws holdups and steps of clocks, and passed 60 seeds.

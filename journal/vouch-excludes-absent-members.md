@@ -46,7 +46,7 @@ Twelve runs hold, in 0.3 to 10 million states, and nine weakenings fail. Four of
 - After a true vouch, a copy with appends that were under way leaves a small file.
 - A copy that outranks the log mends nobody, even where it agrees. Retention no longer trims any left copy, since its positions may be those of other events.
 
-**What stays.** A cluster of version 3 cannot exclude, so a vouch there proves replicas as before, and its check is kept apart in `ThirdVersionVouches`. Its model, `vouches.pml`, is deleted, since those rules can no longer change. A vouch at factor 1 still rests on witnesses. A forced recovery does not know of exclusions, so it may fill a damaged copy from an excluded one.
+**What stays.** A cluster of version 3 cannot exclude, so a vouch there proves replicas as before, and its check is kept apart in `ThirdVersionVouches`. Its model, `vouches.pml`, is deleted, since those rules can no longer change. A vouch at factor 1 still rests on witnesses. A forced recovery does not know of exclusions, so it may fill a damaged copy from an excluded one. That [was fixed later](bugs/recovery-mixes-two-histories.md).
 
 **Two leads beside it.** `RetiredDisks.witnessedPosition` left out testimony that came after a start, so a recovery was told 0 where a witness had said 500. And a stream that served through a relay counted as waiting, so heartbeats now name the relayed peers. Both tests failed first.
 

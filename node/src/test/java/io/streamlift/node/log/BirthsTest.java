@@ -130,10 +130,13 @@ class BirthsTest {
     }
 
     @Test
-    void aMarkOfAnEarlierBootIsNotAged() {
+    void noAgedMarkIsBoundedByAReadingOfAnEarlierBoot() {
         store(DAY, 10_000, 1);
+        store(DAY, 15_000, 1);
 
         assertThat(births.marksToAge(0, 1, 5_000 - DAY, 2, 20_000, 20_000)).isEmpty();
+        assertThat(births.marksToAge(0, Long.MAX_VALUE, 5_000 - DAY, 2, 20_000, 20_000))
+                .containsExactly(new Births.Mark(1, 5_000 - DAY, 20_000, 2, 20_000));
     }
 
     private void store(long stampMillis, long nowMillis, int boot) {

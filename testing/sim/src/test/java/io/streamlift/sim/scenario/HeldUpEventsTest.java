@@ -96,6 +96,34 @@ class HeldUpEventsTest {
         requireTimelyExpiry();
     }
 
+    /** Only c, which had the events in time, can say how old they are. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void byALeaderThatIsNeverHeardAgain(boolean replicaCrashesToo) {
+        limitAge();
+        stream.moveAndAwaitSettled("a", "b", "c");
+        append();
+        cluster.runFor(ofSeconds(3));
+        toB.cut(Wire.Cut.HOLDS);
+        appendSome();
+        a.pause();
+        cluster.runFor(HOLDUP);
+        toB.mend();
+        cluster.runFor(ofMillis(100));
+        assertThat(stream.inspectOn("b").end()).isEqualTo(storedNanos.size());
+        if (replicaCrashesToo) {
+            b.killProcess();
+            b.start();
+            cluster.runUntil(b::isServing);
+            cluster.runFor(ofSeconds(1));
+        }
+
+        cluster.await(b.door().append(stream, stream.prepare(storedNanos.size(), "makes b lead"), true));
+
+        assertThat(stream.inspectOn("b").leading()).isTrue();
+        requireTimelyExpiry();
+    }
+
     @Test
     void asACopyInAMove() {
         limitAge();
