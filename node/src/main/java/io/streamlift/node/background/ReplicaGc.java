@@ -181,7 +181,7 @@ public final class ReplicaGc {
                 if (question.savedBeyond != null) {
                     // The stream may have given up more since, so the next order begins again.
                     question.savedBeyond = null;
-                } else if (shard.membership.hasFourthVersion()) {
+                } else {
                     saver.save(stream, exclusion -> saved(stream, question, exclusion));
                 }
             }
@@ -200,15 +200,12 @@ public final class ReplicaGc {
     private RecordChange mayFree(Replica copy, @Nullable Rank savedBeyond) {
         Rank last =
                 savedBeyond != null ? savedBeyond : Rank.of(copy.log().last().rank());
-        return shard.membership.hasFourthVersion()
-                ? new RecordChange.MayFree(copy.stream(), copy.state().copyEpoch(), last)
-                : new RecordChange.MayFree(copy.stream(), 0, Rank.UNKNOWN);
+        return new RecordChange.MayFree(copy.stream(), copy.state().copyEpoch(), last);
     }
 
     /** Runs the task unless the replica is a copy that has left, and the stream may have gone on with other events after a false vouch. */
     public void unlessForked(Replica replica, Consumer<Replica> task) {
-        Question question =
-                replica.state().hasLeft() && shard.membership.hasFourthVersion() ? questionAbout(replica) : null;
+        Question question = replica.state().hasLeft() ? questionAbout(replica) : null;
         long view = shard.membership.view().version();
         if (question == null || question.continuedInView == view) {
             task.accept(replica);

@@ -36,7 +36,10 @@ public final class VoterAges {
         List<KnownAges.Span> spans = spansOf(replica);
         if (!spans.isEmpty()) {
             StreamLog log = replica.log();
-            shard.send(candidate, replica, new KnownAges(log.last(), log.committed().position(), spans));
+            shard.send(
+                    candidate,
+                    replica,
+                    new KnownAges(log.last(), log.committed().position(), spans));
         }
     }
 
@@ -47,7 +50,9 @@ public final class VoterAges {
         long nowMillis = shard.clock.judged();
         for (int i = Math.max(0, marks.size() - MAX_SPANS); i < marks.size(); i++) {
             Births.Mark mark = marks.get(i);
-            long end = i + 1 < marks.size() ? marks.get(i + 1).position() : replica.log().last().position();
+            long end = i + 1 < marks.size()
+                    ? marks.get(i + 1).position()
+                    : replica.log().last().position();
             if (mark.boot() == shard.membership.boot() && mark.offsetMillis() != -Limits.MAX_TIME_MILLIS) {
                 spans.add(new KnownAges.Span(mark.position(), end, mark.offsetMillis() - nowMillis));
             }
@@ -68,7 +73,8 @@ public final class VoterAges {
         for (KnownAges.Span span : ages.spans()) {
             long end = Math.min(span.toExclusive(), sharedEnd);
             long offsetMillis = nowMillis + span.offsetMillis();
-            if (span.from() < end && replica.state().births().isLaterThan(span.from(), end, offsetMillis + LEAST_GAIN_MILLIS)) {
+            if (span.from() < end
+                    && replica.state().births().isLaterThan(span.from(), end, offsetMillis + LEAST_GAIN_MILLIS)) {
                 shard.replicas.age(replica, span.from(), end, offsetMillis, nowMillis);
             }
         }

@@ -42,7 +42,12 @@ public record Inventory(
      * @param awaitsStayers whether it has stayed in an exclusion, and counts only beside all others that did
      */
     public record Entry(
-            StreamName stream, StreamRecord record, boolean holdsCopy, boolean promisedJoint, boolean damaged, boolean awaitsStayers) {
+            StreamName stream,
+            StreamRecord record,
+            boolean holdsCopy,
+            boolean promisedJoint,
+            boolean damaged,
+            boolean awaitsStayers) {
         /** Stands for {@link #holdsCopy}, which such a replica does, so that the fourth release can read the entry. */
         private static final int AWAITS_STAYERS = 2;
 

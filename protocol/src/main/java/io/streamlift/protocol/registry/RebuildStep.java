@@ -1,6 +1,5 @@
 package io.streamlift.protocol.registry;
 
-import java.util.function.IntPredicate;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -11,6 +10,7 @@ import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,10 @@ public sealed interface RebuildStep {
             NodeList rest = record.quorum().filter(gone.negate());
             return awaitsMark
                             && record.quorum().majority(rest::contains)
-                            && !LastExclusion.suffice(rest.size(), record.factor(), lastExclusion().formerFactor())
+                            && !LastExclusion.suffice(
+                                    rest.size(),
+                                    record.factor(),
+                                    lastExclusion().formerFactor())
                     ? rest
                     : NodeList.EMPTY;
         }

@@ -1,6 +1,5 @@
 package io.streamlift.registry.rebuild;
 
-import java.util.function.IntPredicate;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +142,8 @@ public final class RebuildPlan {
         roster.noteListed(record.nodes().stream().max().orElseThrow());
         awaitingReset += record.recovery().awaitsReset() ? 1 : 0;
         IntPredicate gone = id -> !roster.goesOn(id);
-        if ((Quorums.isLost(record.quorum(), gone) || !stream.strandedWithout(gone).isEmpty())
+        if ((Quorums.isLost(record.quorum(), gone)
+                        || !stream.strandedWithout(gone).isEmpty())
                 && !record.retention().deleted()
                 && ++lost <= MAX_NAMED) {
             firstLost.add(stream.name());

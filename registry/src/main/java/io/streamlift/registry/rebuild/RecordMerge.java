@@ -1,8 +1,8 @@
 package io.streamlift.registry.rebuild;
 
-import io.streamlift.protocol.Limits;
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.Retention;
@@ -176,7 +176,9 @@ final class RecordMerge {
                 record,
                 owedFactor > record.factor() ? owedFactor : 0,
                 record.factor() < Limits.MAX_FACTOR
-                        && copies.stream().anyMatch(copy -> copy.entry.awaitsStayers() && record.quorum().contains(copy.node)),
+                        && copies.stream()
+                                .anyMatch(copy -> copy.entry.awaitsStayers()
+                                        && record.quorum().contains(copy.node)),
                 leftOn,
                 leftOn.filter(roster::wasExcluded),
                 exported == null ? null : metadataOf(exported, record.retention()));

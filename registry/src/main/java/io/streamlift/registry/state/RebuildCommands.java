@@ -3,12 +3,12 @@ package io.streamlift.registry.state;
 import static io.streamlift.registry.command.Rejection.require;
 
 import io.streamlift.protocol.Limits;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
@@ -117,7 +117,8 @@ final class RebuildCommands {
         NodeEntry node = nodes.add(saved.token(), info.name());
         nodes.setInfo(
                 new NodeInfo(info.id(), info.name(), info.zone(), info.address(), info.http(), NodeInfo.State.DOWN));
-        node.versions = ClusterVersion.SERVED;
+        // Not this build's own, or a member of a later release would replay the rebuild with another result.
+        node.versions = VersionRange.ofBuild(tables.globals.clusterVersion);
         node.boot = saved.boot();
         node.witnessedBoot = saved.boot();
         node.witnessedPosition = saved.durablePosition();
@@ -216,7 +217,8 @@ final class RebuildCommands {
         FeedSetting feed = tables.feed.setting();
         Retention retention = new Retention(0, open.feedKeepMillis(), Retention.UNLIMITED, false);
         var _ = changes.create(IntStream.range(0, feed.partitions())
-                .mapToObj(index -> new NewStream(feed.partition(index), FeedCommands.factorIn(tables), retention))
+                .mapToObj(
+                        index -> new NewStream(feed.partition(index), InternalStreamGrowth.factorIn(tables), retention))
                 .toList());
         // The cluster's new id has fenced the retired, so no recovery and no revocation need wait for them.
         nodes.all().stream()

@@ -1,23 +1,23 @@
 package io.streamlift.sim.scenario;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.time.Duration.ofMillis;
-import io.streamlift.registry.rebuild.RebuildPlan;
-import io.streamlift.sim.cluster.SimRebuild;
-import static java.util.Objects.requireNonNull;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.registry.rebuild.RebuildPlan;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
+import io.streamlift.sim.cluster.SimRebuild;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
