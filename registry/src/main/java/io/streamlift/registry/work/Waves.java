@@ -309,7 +309,7 @@ public final class Waves {
     public Row amend(StreamName stream, Row before, Row wanted) {
         Row after = withDecisions(stream, wanted);
         if (after.chosen() != before.chosen() || after.owedFactor() != before.owedFactor()) {
-            // What is assumed of a row that records no exclusion goes by its owed factor.
+            // What is assumed of an exclusion from before the fifth version goes by the owed factor.
             after = tables.globals.hasFifthVersion() ? after.withLastExclusion(before.lastExclusion()) : after;
             tables.records.amend(stream, after);
             tables.census.add(Shape.of(before), -1);
