@@ -210,3 +210,18 @@ test("the attempts at one erasure share a key, and another erasure has its own",
   assert.equal(keys[1], keys[0]);
   assert.notEqual(keys[2], keys[0]);
 });
+
+test("a worker that reconnects names its group's incarnation, and ends if that group is gone", async () => {
+  const named: unknown[] = [];
+  const node = await fakeNode((response, _, request) => {
+    named.push(request.headers["streamlift-incarnation"]);
+    if (named.length > 1) deleted(response);
+    else
+      response
+        .writeHead(200, { "content-type": "text/event-stream" })
+        .end('event: worker\ndata: {"id":"1","incarnation":"77"}\n\n');
+  });
+  const worker = await new Streamlift({ nodes: [node] }).joinGroup("g", {}, String);
+  await assert.rejects(worker.ended, { code: "deleted" });
+  assert.deepEqual(named, [undefined, "77"]);
+});

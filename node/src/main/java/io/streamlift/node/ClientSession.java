@@ -137,6 +137,9 @@ public final class ClientSession {
                 caller.send(new Response.Version(id, context.membership.clusterVersion()));
             case Request.Collect collect ->
                 FeedCollection.answer(Objects.requireNonNull(node.get()).shards(), collect, caller::send);
+            case Request.AskFeedLag ask ->
+                Objects.requireNonNull(node.get()).agent().answer(ask, caller::send);
+            case Request.AllowExpiry allow -> caller.send(answer(allow, context));
             case Request.Deadline _ -> caller.send(new Response.Clock(clockMillis));
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
@@ -151,6 +154,14 @@ public final class ClientSession {
         } else {
             send.run();
         }
+    }
+
+    private static Response answer(Request.AllowExpiry allow, ShardContext context) {
+        long readingMillis = context.clock.judged();
+        if (allow.boot() == context.membership.boot()) {
+            context.clock.standbyExpiry().allow(Math.min(allow.readingMillis(), readingMillis));
+        }
+        return new Response.AgeReading(allow.id(), context.membership.boot(), readingMillis);
     }
 
     private static Response answer(Request.FetchView fetch, ViewHistory views) {
