@@ -7,7 +7,9 @@ import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
@@ -21,6 +23,23 @@ public final class NodeCalls {
             StreamliftClient client, List<String> streams, Budget.Share memory) {
         return ClientHooks.headsWithLastEvents(
                 client, streams, event -> memory.pin(event.event().heapBytes()));
+    }
+
+    /**
+     * Attempts with the same key and positions are one erasure, unless the key is empty. If its record has gone since, as by a limit on the
+     * count, there is a new one.
+     */
+    public static CompletableFuture<Long> erase(
+            StreamliftClient client, String stream, List<Long> positions, String key) {
+        if (key.isEmpty()) {
+            return client.erase(stream, positions);
+        }
+        UUID id = UUID.nameUUIDFromBytes((key + positions).getBytes(StandardCharsets.UTF_8));
+        return ClientHooks.erase(client, stream, positions, id)
+                .exceptionallyCompose(
+                        failure -> String.valueOf(failure.getMessage()).endsWith(Response.Failure.PLACE_IS_GONE)
+                                ? client.erase(stream, positions)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Sends the request at most once, since a repeat could make a tail start again. It fails as refused if it was not sent, or else as unknown. */

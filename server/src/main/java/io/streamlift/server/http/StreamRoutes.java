@@ -2,21 +2,18 @@ package io.streamlift.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.NodeCalls;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.access.Turns;
 import io.streamlift.gateway.sharing.TailStart;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
-import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.StoredEvent;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -47,22 +44,12 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         StreamliftClient eraser = request.requester().forAppend(client, DEADLINE);
         return request.requester()
                 .auditor()
-                .erase(caller, stream, positions, () -> eraseOnce(eraser, stream, positions))
+                .erase(
+                        caller,
+                        stream,
+                        positions,
+                        () -> NodeCalls.erase(eraser, stream, positions, request.header("idempotency-key")))
                 .thenApply(position -> Reply.json(out -> out.writeNumberProperty("position", position)));
-    }
-
-    /** Attempts with the same key and positions are one erasure. If its record has gone since, as by a limit on the count, there is a new one. */
-    private CompletableFuture<Long> eraseOnce(StreamliftClient eraser, String stream, List<Long> positions) {
-        String key = request.header("idempotency-key");
-        if (key.isEmpty()) {
-            return eraser.erase(stream, positions);
-        }
-        UUID id = UUID.nameUUIDFromBytes((key + positions).getBytes(StandardCharsets.UTF_8));
-        return ClientHooks.erase(eraser, stream, positions, id)
-                .exceptionallyCompose(
-                        failure -> String.valueOf(failure.getMessage()).endsWith(Response.Failure.PLACE_IS_GONE)
-                                ? eraser.erase(stream, positions)
-                                : CompletableFuture.failedFuture(failure));
     }
 
     private static List<Long> positionsIn(JsonInput in) {
