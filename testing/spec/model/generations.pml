@@ -2,7 +2,7 @@
  * A restored stream's first epoch, and the cuts of later generations (Restore.recoveryOf, RestoreCuts, ForcedRecovery, Admission and
  * Subscription.doubtAfter). The old cluster may recover the stream by force at any time, and is backed up twice, the last time perhaps by
  * a complete salvage. The new one restores either generation or both. Any restore may break off or meet damage, and the operator may
- * confirm a reset at any time. Applications append whenever the stream lets them.
+ * confirm a reset at any time. The new cluster may lose restored events, and recover the stream (RecoveryCommands.keepsCuts). Applications append whenever the stream lets them.
  *
  * A tail that resumes must be told "lost" unless the stream has the events that it was given. One from within the last backup must not be.
  * A restore that has stored an event takes no append until it is whole, has met damage or has been given up, and then it takes them.
@@ -37,6 +37,7 @@
 #define SALVAGE_IS_NOT_GUARDED 12
 #define DAMAGE_KEEPS_THE_CUTS 13
 #define RESET_KEEPS_THE_CUT 14
+#define RECOVERY_DROPS_THE_CUTS 15
 #ifndef BREAK
 #define BREAK 0
 #endif
@@ -53,7 +54,7 @@ History new;
 /* The restore's cut is its record's source, and its goal is the record's cut. */
 byte restoreEpoch, restoreCut, goal, unconfirmedCut = NO_CUT;
 byte backups, restores, generation;
-bit restoring, finished, everFinished, isSettled, isStopped;
+bit restoring, finished, everFinished, isSettled, isStopped, hasLost;
 /* How far the restores that have not been given up were to reach. Only the checks read it. */
 byte owedEnd;
 #define isPartial (new.end < owedEnd)
@@ -146,6 +147,9 @@ init {
   :: d_step { restoring -> restoring = false; printf("> the restore breaks off\n") }
   :: d_step { restoring && new.end < wanted.end -> if :: BREAK != DAMAGE_KEEPS_THE_CUTS -> lowerCuts() :: else fi;
        restoring = false; owedEnd = 0; isSettled = true; printf("> the restore meets damage\n") }
+  :: d_step { restoreEpoch > 0 && GUARDED && !hasLost && isUnfinished && new.end > 0 ->
+       hasLost = true; new.end--; new.event[new.end] = 0; if :: BREAK == RECOVERY_DROPS_THE_CUTS -> lowerCuts() :: else fi;
+       restoring = false; finished = false; isSettled = false; printf("> the new cluster recovers the stream with %d events\n", new.end) }
   :: d_step { restoreEpoch > 0 && !isBare -> if :: BREAK != RESET_KEEPS_THE_CUT -> lowerCuts() :: else fi;
        unconfirmedCut = NO_CUT; owedEnd = 0; isSettled = true; printf("> a reset is confirmed\n") }
   :: assert(!(isSettled && isUnfinished) && (!isPartial || isUnfinished || CHECKED || !GUARDED))

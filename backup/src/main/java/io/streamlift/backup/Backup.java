@@ -146,7 +146,7 @@ public final class Backup {
                             client, name, pacer, stream.listed().record().epoch()),
                     segment,
                     progress);
-            progress.streamDone();
+            progress.streamEnded(name.toString(), stream.saved().shortfall());
         } catch (StreamliftException e) {
             if (e.code() == ErrorCode.DENIED) {
                 throw e;

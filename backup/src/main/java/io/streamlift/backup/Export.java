@@ -10,6 +10,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.ImportedBirths;
@@ -126,11 +127,19 @@ public final class Export {
                         opened.name,
                         "it was recovered by force while it was exported, so its export may join two histories");
             } else {
-                progress.streamDone();
+                progress.streamEnded(opened.name, shortfallOf(opened.state));
             }
         } catch (StreamliftException e) {
             fail(opened.name, e, written >= 0);
         }
+    }
+
+    /** An export has no records, so an import would take half a stream for the whole. */
+    private static String shortfallOf(Response.Surveyed state) {
+        return switch (state.record().recovery().modeAt(state.nextPosition())) {
+            case StreamMode.Restoring restoring -> restoring.describeAt(state.nextPosition());
+            case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Standby _ -> "";
+        };
     }
 
     /** Is given the latest time in the stream before the page, and returns that after it. */

@@ -21,6 +21,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +30,7 @@ import java.util.stream.Gatherers;
 
 /**
  * Stores events that come from elsewhere, with their own ids and times. Streams may be interleaved. Each event has a fixed position, so an
- * import can be repeated, and stores nothing twice.
+ * import can be repeated, and stores nothing twice. It changes the content of no event but one that it is given as erased.
  */
 public final class Import {
     private static final int BATCH_BYTES = 32 << 20;
@@ -46,6 +47,13 @@ public final class Import {
         /** Whether one of those births is not what the leader would make of the events' times. */
         boolean measured;
 
+        /** The positions that were given with no content to lose. */
+        Set<Long> erased = Set.of();
+
+        /** The positions before the first that was given, which an erasure among the unsent events names. */
+        List<Long> erasedEarlier = List.of();
+
+        final long firstPosition;
         long lastSentBirthMillis;
         long latestTimeMillis;
         long nextPosition;
@@ -61,7 +69,26 @@ public final class Import {
 
         Pending(StreamName stream, long firstPosition) {
             this.stream = stream;
+            this.firstPosition = firstPosition;
             nextPosition = firstPosition;
+        }
+
+        /** Whoever renumbers a stream's events may forget the lists of its erasures, which would then name other events. */
+        void checkErasure(StoredEvent event) {
+            for (long target : event.erases()) {
+                if (target < firstPosition) {
+                    erasedEarlier = erasedEarlier.isEmpty() ? new ArrayList<>() : erasedEarlier;
+                    erasedEarlier.add(target);
+                } else if (!erased.contains(target)) {
+                    throw new IllegalArgumentException(
+                            "this erasure names position " + target + " of " + stream
+                                    + ", but no earlier line has that as erased; if you have renumbered the stream's events, change its list too");
+                }
+            }
+            if (event.kind() != StoredEvent.Kind.ORDINARY) {
+                erased = erased.isEmpty() ? new HashSet<>() : erased;
+                erased.add(nextPosition);
+            }
         }
 
         void addBirth(long timeMillis, long storedMillis) {
@@ -83,6 +110,7 @@ public final class Import {
         void forgetSent() {
             lastSentBirthMillis = births.getLast();
             measured = false;
+            erasedEarlier = List.of();
             events = new ArrayList<>(0);
             births = new ArrayList<>(0);
         }
@@ -109,7 +137,7 @@ public final class Import {
     }
 
     /**
-     * Takes the next event. Throws {@link IllegalArgumentException} if it is too large, or does not follow the one before.
+     * Takes the next event. Throws {@link IllegalArgumentException} if it is too large, does not follow the one before, or erases an event that was given whole.
      *
      * @param event with {@link StreamliftClient#ANY_POSITION} it follows the stream's last event in this import, or else goes at 0
      * @param hasId if not, it is given one that is the same in every run
@@ -124,7 +152,7 @@ public final class Import {
             throw new IllegalArgumentException(
                     "the next position of " + stream + " is " + pending.nextPosition + ", not " + event.position()
                             + (event.position() > pending.nextPosition
-                                    ? "; renumber that stream's events from here on, so that they leave no gap"
+                                    ? "; renumber that stream's events from here on, so that they leave no gap, and the lists of its erasures with them"
                                     : "; each stream's events must come once, and oldest first"));
         }
         EventBlock encoded = EventBlock.timed(event);
@@ -132,6 +160,7 @@ public final class Import {
             encoded = EventBlock.timed(new StoredEvent(
                     event.position(), event.timeMillis(), withId(event.event(), idOf(pending, encoded)), event.kind()));
         }
+        pending.checkErasure(event);
         if (pending.events.isEmpty()) {
             batch.add(pending);
         }
@@ -190,6 +219,7 @@ public final class Import {
         try {
             if (!pending.failed) {
                 TargetStream target = targetOf(pending);
+                pending.erasedEarlier.forEach(target::requireNoContentAt);
                 for (int from = 0; from < events.size(); ) {
                     EventBlock page = pageOf(events.subList(from, events.size()));
                     target.put(pending.firstUnsent() + from, page, pending.birthsOf(from, page.count()));

@@ -27,6 +27,7 @@ public final class Prune {
                     "generation " + all.getLast().number() + " of part " + last.part()
                             + " is running or was interrupted, and may build on any other, so nothing is deleted; prune after 'backup create' has finished");
         }
+        requireNoFullRunUndone(last, all);
         int oldestNeeded = all.reversed().stream()
                 .filter(Generation::isFinished)
                 .limit(keep)
@@ -42,6 +43,18 @@ public final class Prune {
             throw notWhole(last, "see above");
         }
         return unneeded;
+    }
+
+    /** Whoever has made a full generation counts on a prune to delete those before it, with the erased events in them. */
+    private static void requireNoFullRunUndone(Generation last, List<Generation> all) {
+        int oldestNeeded = oldestNeededBy(last);
+        for (Generation full : all) {
+            if (full.number() > oldestNeeded && full.standsAlone()) {
+                throw new BackupException("generation " + last.number() + " of part " + last.part()
+                        + " builds on generations before the full one, " + full.number()
+                        + ", since two runs overlapped, so nothing is deleted; run 'backup create --full' again");
+            }
+        }
     }
 
     private static int oldestNeededBy(Generation generation) {

@@ -19,6 +19,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -67,27 +68,60 @@ public final class Restore {
     private final Options options;
     private final Pacer pacer;
     private final Progress progress;
+    private final int clusterVersion;
+    private final RestoreClocks clocks;
 
     /** It is random, since a subscriber may name the epoch of a recovery after the backup, or that of another restore of it. */
     private final int epochStep = ThreadLocalRandom.current().nextInt(MIN_EPOCH_STEP, MAX_EPOCH_STEP);
 
     private final AtomicBoolean hasCut = new AtomicBoolean();
 
-    /** The time of day until which a retry may come that no record can recognise. */
+    /** The cluster's time of day until which a retry may come that no record can recognise. */
     private final AtomicLong retriesEndMillis = new AtomicLong();
 
     /** Set once the backup has turned out to be another cluster's. */
     private @Nullable String markedPrefix;
+
+    private boolean hasMarkedUnderWay;
 
     public Restore(StreamliftClient client, Options options, Pacer pacer, Progress progress) {
         this.client = client.waitingForRoom();
         this.options = options;
         this.pacer = pacer;
         this.progress = progress;
+        clusterVersion = await(client.admin().versions()).cluster();
+        var facts =
+                await(client.admin().send(new AdminRequest.GetBackupFacts(List.of()), RegistryReply.BackupFacts.class));
+        clocks = new RestoreClocks(System::currentTimeMillis, facts.wallMillis());
     }
 
-    public void run(Generation generation) {
+    /** Takes a generation of each part. */
+    public void run(List<Generation> generations) {
+        generations.forEach(this::run);
+        if (markedPrefix != null && hasMarkedUnderWay) {
+            markUnderWay(markedPrefix, false);
+        }
+    }
+
+    /** Throws {@link BackupException} if the cluster is a mirror's standby, which must have nothing but what its source has. */
+    public static void requireNoStandby(StreamliftClient client) {
+        try {
+            var mark = await(client.admin().send(new AdminRequest.Describe(Standby.MARK), RegistryReply.Records.class));
+            if (mark.records().getFirst().recovery().isStandby()) {
+                throw new BackupException(
+                        "this cluster is a mirror's standby, and takes no restore until `streamlift mirror promote`; nothing has been changed");
+            }
+        } catch (StreamliftException e) {
+            // A token for some streams may not see the mark. The standby refuses it each stream.
+            if (e.code() != ErrorCode.DENIED) {
+                throw e;
+            }
+        }
+    }
+
+    private void run(Generation generation) {
         SavedEvents events = new SavedEvents(generation);
+        // A complete salvage is final, since no event came after it, unless another cluster has gone on from it.
         boolean isFinal = generation
                 .soundManifest()
                 .filter(manifest -> manifest.salvaged() && manifest.gaps().isEmpty())
@@ -97,10 +131,9 @@ public final class Restore {
         if (!isFinal && !isRenaming()) {
             markPrefix(generation.soundManifest().map(Manifest::source));
         }
-        boolean isMarked =
-                isFinal && !isRenaming() && await(client.admin().versions()).cluster() >= ClusterVersion.FOURTH;
+        boolean isMarked = isFinal && !isRenaming() && clusterVersion >= ClusterVersion.FOURTH;
         if (isMarked) {
-            await(client.admin().send(new AdminRequest.MarkSalvage(options.prefix, true), RegistryReply.Done.class));
+            markUnderWay(options.prefix, true);
         }
         // First, since an application may fill such a stream while the others are restored.
         Predicate<StreamName> isUnsaved = generation.listsInTurn().negate();
@@ -113,7 +146,7 @@ public final class Restore {
                             .filter(saved -> saved.name().toString().startsWith(options.prefix))
                             .map(SavedStream::asIfPromoted)
                             .gather(Gatherers.mapConcurrent(
-                                    STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, isFinal))))
+                                    STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, originOf(isFinal)))))
                             .flatMap(Optional::stream)
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                             .forEach(batch -> start(events, batch, originOf(isFinal), workers)));
@@ -134,17 +167,22 @@ public final class Restore {
             hasCut.set(true);
             return;
         }
-        await(client.admin().send(new AdminRequest.MarkSalvage(options.prefix, false), RegistryReply.Done.class));
+        markUnderWay(options.prefix, false);
         if (Listing.under(client, options.prefix)
                 .anyMatch(listed -> listed.record().recovery().equals(ForcedRecovery.UNSAVED))) {
             hasCut.set(true);
         }
     }
 
+    /** Meanwhile no subscription creates a stream under the prefix, which would have the wrong factor and tell its subscriber "lost". */
+    private void markUnderWay(String prefix, boolean isUnderWay) {
+        await(client.admin().send(new AdminRequest.MarkRestoring(prefix, isUnderWay), RegistryReply.Done.class));
+    }
+
     /** The record of a stream that was recovered by force has no room for the ids of gone events. */
     private void awaitEndOfRetries() {
         long dueNanos = System.nanoTime()
-                + TimeUnit.MILLISECONDS.toNanos(Math.max(0, retriesEndMillis.get() - System.currentTimeMillis()));
+                + TimeUnit.MILLISECONDS.toNanos(Math.max(0, retriesEndMillis.get() - clocks.clusterMillis()));
         while (dueNanos - System.nanoTime() > 0) {
             LockSupport.parkNanos(dueNanos - System.nanoTime());
         }
@@ -179,6 +217,10 @@ public final class Restore {
         markedPrefix = prefix;
         hasCut.set(true);
         try {
+            if (clusterVersion >= ClusterVersion.FIFTH) {
+                markUnderWay(prefix, true);
+                hasMarkedUnderWay = true;
+            }
             await(client.admin().send(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class));
         } catch (StreamliftException e) {
             progress.failed("streams that are newer than the backup get no cut: " + e.getMessage());
@@ -214,31 +256,13 @@ public final class Restore {
         }
     }
 
-    /**
-     * A generation is final if it is a complete salvage, which no event came after, and no other cluster has gone on from it. A stream with
-     * a new name has had no subscribers. Neither needs a cut, but both must know the retries of events that are gone. A salvaged stream has
-     * a cut all the same until it is whole, so that it takes no appends.
-     */
-    private ForcedRecovery recoveryOf(SavedStream saved, SavedEvents events, boolean isFinal) {
+    private ForcedRecovery recoveryOf(SavedStream saved, SavedEvents events, Origin origin) {
         if (saved.retention().deleted()) {
             return ForcedRecovery.NONE;
         }
-        GoneIds gone = events.goneIds(saved, System.currentTimeMillis());
-        ForcedRecovery last = isRenaming() ? ForcedRecovery.NONE : saved.recovery();
-        ForcedRecovery uncut = gone.isEmpty() ? last : last.thenRestored(last.epoch() + 1, ForcedRecovery.NO_CUT, gone);
-        if (isRenaming()) {
-            return uncut;
-        }
-        long end = events.readableEnd(saved);
-        if (isFinal && saved.problem().isEmpty() && end == saved.nextPosition()) {
-            hasCut.compareAndSet(false, last.awaitsReset());
-            // If it is given up, only a later epoch has its cut apply to tails that name the saved one. None names the
-            // first.
-            int epoch = last.epoch() <= 1 ? 1 : last.epoch() + 1;
-            return saved.extents().isEmpty() ? uncut : last.thenRestored(epoch, end, gone);
-        }
-        hasCut.set(true);
-        return last.thenRestored(last.epoch() + epochStep, end, gone);
+        var first = new FirstRecord(saved, events.readableEnd(saved), origin);
+        hasCut.compareAndSet(false, first.needsReset());
+        return first.recovery(events.goneIds(saved, clocks), epochStep);
     }
 
     private Optional<Target> targetOf(SavedStream saved, ForcedRecovery recovery) {
@@ -246,7 +270,7 @@ public final class Restore {
         try {
             if (saved.extents().isEmpty() && saved.retention().keepsEverything() && saved.metadata() == null) {
                 // Nothing is known of it, and an empty stream in its place would pass for the real one.
-                saved.requireUpToDate();
+                saved.requireWhole();
             }
             int factor = options.factor == 0 ? saved.factor() : options.factor;
             return Optional.of(new Target(
@@ -273,12 +297,13 @@ public final class Restore {
                             new PacedStream(client, target.wanted.stream(), pacer),
                             existed,
                             origin,
+                            clusterVersion,
                             progress)
                     .run(events);
-            if (unrecorded.isCurrentAt(System.currentTimeMillis())) {
+            if (unrecorded.isCurrentAt(clocks.clusterMillis())) {
                 retriesEndMillis.accumulateAndGet(unrecorded.seenMillis() + Limits.ID_MEMORY_MILLIS, Math::max);
             }
-            target.saved.requireUpToDate();
+            target.saved.requireWhole();
             progress.streamDone();
         } catch (StreamliftException e) {
             if (e.code() == ErrorCode.DELETED && target.saved.retention().deleted()) {

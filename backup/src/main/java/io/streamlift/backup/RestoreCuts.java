@@ -3,6 +3,7 @@ package io.streamlift.backup;
 import io.streamlift.backup.StreamRestore.Origin;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.GoneIds;
@@ -23,6 +24,7 @@ final class RestoreCuts {
     private final boolean existed;
     private final long endBefore;
     private final Origin origin;
+    private final int clusterVersion;
 
     /** The record as it was last surveyed. */
     private StreamRecord seen;
@@ -36,12 +38,14 @@ final class RestoreCuts {
             PacedStream stream,
             Response.Surveyed before,
             boolean existed,
-            Origin origin) {
+            Origin origin,
+            int clusterVersion) {
         this.saved = saved;
         this.own = own;
         this.stream = stream;
         this.existed = existed;
         this.origin = origin;
+        this.clusterVersion = clusterVersion;
         endBefore = before.nextPosition();
         seen = before.record();
     }
@@ -62,7 +66,7 @@ final class RestoreCuts {
 
     /** Comes before an event is stored. A stream that this restore has created has had such a record from the start. */
     void keepAppendsOut() {
-        if (keepsAppendsOut || !existed || !isOfAnotherCluster()) {
+        if (keepsAppendsOut || !existed) {
             return;
         }
         keepsAppendsOut = true;
@@ -82,6 +86,9 @@ final class RestoreCuts {
             recordInPlace();
         }
         record(last -> last.isUnfinishedAt(end) ? last.givenUpAt(end) : last);
+        if (origin == Origin.ANOTHER_NAME) {
+            record(last -> liftedAt(end, last));
+        }
     }
 
     /** The restore has failed. If applications here made the stream, none of its events are those that the old cluster's subscribers had. */
@@ -95,17 +102,22 @@ final class RestoreCuts {
     GoneIds finish() {
         // Under a prefix that an earlier restore has marked, even a stream that brings no recovery is created with a
         // cut.
-        if (!existed && origin == Origin.COMPLETE_SALVAGE && (own.epoch() == 0 || isWholeSalvage())) {
+        boolean mayLift = origin == Origin.ANOTHER_NAME
+                ? own.awaitsReset()
+                : origin == Origin.COMPLETE_SALVAGE && (own.epoch() == 0 || isWholeSalvage());
+        if (!existed && mayLift) {
             seen = stream.survey().record();
         } else if (!existed || origin == Origin.THIS_CLUSTER) {
             return GoneIds.NONE;
         }
-        if (endBefore > saved.nextPosition()) {
-            record(this::lifted);
-            return GoneIds.NONE;
+        boolean hasGoneOn = endBefore > saved.nextPosition();
+        if (origin == Origin.ANOTHER_NAME) {
+            record(last -> liftedAt(Math.max(endBefore, saved.nextPosition()), last));
+        } else {
+            record(last -> lifted(hasGoneOn ? last : raised(last)));
         }
-        if (origin != Origin.ANOTHER_NAME) {
-            record(last -> lifted(raised(last)));
+        if (hasGoneOn) {
+            return GoneIds.NONE;
         }
         record(this::withGoneIds);
         return lastRecovery().epoch() == 0 || lastRecovery().isRestore() ? GoneIds.NONE : own.goneIds();
@@ -124,7 +136,7 @@ final class RestoreCuts {
     }
 
     private boolean isWholeSalvage() {
-        return origin == Origin.COMPLETE_SALVAGE && saved.problem().isEmpty() && own.cut() == saved.nextPosition();
+        return origin == Origin.COMPLETE_SALVAGE && saved.shortfall().isEmpty() && own.cut() == saved.nextPosition();
     }
 
     private void recordInPlace() {
@@ -134,12 +146,11 @@ final class RestoreCuts {
         }
     }
 
-    /** Tails still go by the earlier restore's end, which is its source. */
+    /** Before the fifth cluster version, a forced recovery cannot give way to a restore. */
     private ForcedRecovery reachingTheSavedEnd(ForcedRecovery last) {
         long end = own.cut();
-        return !last.isRestore() || end == ForcedRecovery.NO_CUT || last.isUnfinishedAt(end - 1)
-                ? last
-                : last.withCuts(end, Math.min(last.unconfirmedCut(), end));
+        boolean isFixed = last.epoch() != 0 && !last.isRestore() && clusterVersion < ClusterVersion.FIFTH;
+        return isFixed || end == ForcedRecovery.NO_CUT || last.isUnfinishedAt(end - 1) ? last : last.restoringTo(end);
     }
 
     /** What an earlier restore would have recorded, had it been of this backup. */
@@ -154,9 +165,19 @@ final class RestoreCuts {
                 .withCuts(end, own.unconfirmedCut());
     }
 
-    /** No event came after a complete salvage, so its stream awaits a reset only as far as it did in the old cluster. */
+    /** A stream with a new name has had no subscribers, so a cut that only kept appends out goes once the stream has reached it. */
+    private static ForcedRecovery liftedAt(long end, ForcedRecovery last) {
+        return last.isRestore() && last.epoch() == 1 && last.cut() <= end && last.unconfirmedCut() == last.cut()
+                ? last.withCuts(last.cut(), ForcedRecovery.NO_CUT)
+                : last;
+    }
+
+    /**
+     * No event came after a complete salvage, so its stream awaits a reset only as far as it did in the old cluster. That does not hold
+     * of a restore which has taken the place of a recovery in this cluster.
+     */
     private ForcedRecovery lifted(ForcedRecovery last) {
-        return isWholeSalvage() && last.isRestore() && last.cut() == own.cut()
+        return isWholeSalvage() && last.isRestore() && last.cut() == own.cut() && last.earlierEpoch() < own.epoch()
                 ? last.withCuts(
                         last.cut(),
                         Math.max(last.unconfirmedCut(), saved.recovery().unconfirmedCut()))

@@ -56,15 +56,15 @@ final class SavedEvents {
     }
 
     /** The second release gathered no ids. Any may then be that of an event that has gone, unless a later event is too old to be retried. */
-    GoneIds goneIds(SavedStream saved, long wallMillis) {
+    GoneIds goneIds(SavedStream saved, RestoreClocks clocks) {
         GoneIds gone = saved.goneIds();
         if (gone.equals(GoneIds.UNKNOWN)) {
             gone = saved.firstPosition() == 0 ? GoneIds.NONE : GoneIds.ANY.seenAt(readByMillis);
-            if (gone.isCurrentAt(wallMillis)) {
+            if (!clocks.forCluster(gone).isEmpty()) {
                 gone = gone.seenAt(Math.min(readByMillis, firstTimeMillis(saved)));
             }
         }
-        return gone.isCurrentAt(wallMillis) ? gone : GoneIds.NONE;
+        return clocks.forCluster(gone);
     }
 
     /** {@link Long#MAX_VALUE} if there is no first event that can be read. */

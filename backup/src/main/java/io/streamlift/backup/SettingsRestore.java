@@ -148,22 +148,25 @@ public final class SettingsRestore {
 
     private void restoreSettings(SavedSettings saved) {
         ClusterStatus status = await(admin.status());
+        var chosen = await(admin.versions()).cluster() >= ClusterVersion.FIFTH
+                ? await(admin.send(new AdminRequest.GetChosenSettings(), RegistryReply.ChosenSettings.class))
+                : new RegistryReply.ChosenSettings(false, false);
         restoreSetting(
                 "the default factor of " + saved.defaultFactor(),
                 saved.defaultFactor(),
                 status.defaultFactor(),
-                FIRST_FACTOR,
+                chosen.defaultFactor() || status.defaultFactor() != FIRST_FACTOR,
                 new AdminRequest.SetDefaultFactor(saved.defaultFactor()));
         restoreSetting(
                 "the grace period of " + saved.graceMillis() / 1e3 + " s",
                 saved.graceMillis(),
                 status.graceMillis(),
-                FIRST_GRACE_MILLIS,
+                chosen.gracePeriod() || status.graceMillis() != FIRST_GRACE_MILLIS,
                 new AdminRequest.SetGracePeriod(saved.graceMillis()));
     }
 
-    private void restoreSetting(String what, long saved, long present, long first, AdminRequest setting) {
-        if (present != saved && present != first) {
+    private void restoreSetting(String what, long saved, long present, boolean isChosen, AdminRequest setting) {
+        if (present != saved && isChosen) {
             leave(what, "the cluster has been given another");
         } else if (present != saved) {
             change(what, () -> await(admin.send(setting, RegistryReply.Done.class)));

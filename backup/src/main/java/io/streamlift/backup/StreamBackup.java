@@ -207,7 +207,12 @@ final class StreamBackup {
             return true;
         }
         // Events that went meanwhile must have gone by the limits that are saved, and not by a later change.
-        StreamRecord after = stream.survey().record();
+        Response.Surveyed closing = stream.survey();
+        if (cursor.hasSkipped()) {
+            // The events that were overtaken are not saved, and were not gone yet at the first survey.
+            set(saved().withGoneIds(closing.goneIds().seenAt(timeOfDay.getAsLong())));
+        }
+        StreamRecord after = closing.record();
         return after.recovery().epoch() == state.record().recovery().epoch()
                 && (!cursor.hasSkipped() || after.epoch() == state.record().epoch());
     }

@@ -44,6 +44,7 @@ final class StreamRestore {
             PacedStream stream,
             boolean existed,
             Origin origin,
+            int clusterVersion,
             Progress progress) {
         this.saved = saved;
         this.wanted = wanted;
@@ -52,7 +53,7 @@ final class StreamRestore {
         long first = wanted.retention().firstPosition();
         // Its nodes store the record only once they are asked for the stream, and must not depend on the registry.
         state = existed || saved.extents().isEmpty() ? stream.survey() : TargetStream.emptyAt(first);
-        cuts = new RestoreCuts(saved, wanted.recovery(), stream, state, existed, origin);
+        cuts = new RestoreCuts(saved, wanted.recovery(), stream, state, existed, origin, clusterVersion);
         target = new TargetStream(stream, state, progress);
     }
 
@@ -66,6 +67,7 @@ final class StreamRestore {
 
     /** Returns the ids of gone events that the record has no room for. */
     GoneIds run(SavedEvents events) {
+        require(!state.record().recovery().isStandby(), "as a mirror's copy");
         try {
             return restore(events);
         } catch (BackupException e) {
@@ -86,6 +88,7 @@ final class StreamRestore {
         settleMetadata();
         cuts.lower();
         if (saved.hasOnlyExpired() && state.nextPosition() < saved.firstPosition()) {
+            cuts.keepAppendsOut();
             stream.store(saved.firstPosition() - 1, EventBlock.expiredStandIn(), ImportedBirths.NONE);
         }
         return cuts.finish();

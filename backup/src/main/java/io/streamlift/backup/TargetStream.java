@@ -10,6 +10,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.ImportedBirths;
+import io.streamlift.protocol.stream.StoredEvent;
 import java.util.List;
 
 /**
@@ -81,6 +82,21 @@ final class TargetStream {
         }
         requireSameHiddenEvent(position, last);
         return !sharesEvents;
+    }
+
+    /** Throws {@link BackupException} if the stream shows an event there that an erasure would change. */
+    void requireNoContentAt(long position) {
+        if (position < first || position >= end) {
+            return;
+        }
+        Response.Page page = stream.read(position, 1, 0);
+        if (page.firstPosition() == position
+                && page.events().toEvents(position).stream()
+                        .anyMatch(event -> event.kind() == StoredEvent.Kind.ORDINARY)) {
+            throw new BackupException(
+                    "an erasure in the file names position " + position
+                            + ", whose event the file does not have; if that is to be erased, take \"erasure\" off the line, import the file again, and run `streamlift stream erase`");
+        }
     }
 
     /** Compares the events, and stores those that the stream lacks. */

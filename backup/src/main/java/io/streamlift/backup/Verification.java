@@ -29,7 +29,7 @@ public final class Verification {
     private static void verify(SavedEvents events, SavedStream saved, Progress progress) {
         try {
             events.read(saved, (_, piece) -> progress.copied(piece));
-            saved.requireUpToDate();
+            saved.requireWhole();
             progress.streamDone();
         } catch (BackupException e) {
             progress.streamFailed(saved.name().toString(), e.getMessage());

@@ -61,7 +61,11 @@ final class ChangingStream implements StreamSource {
 
     @Override
     public Response.Surveyed survey() {
-        return new Response.Surveyed(0, record, first, events.size(), 1_000, List.of(), GoneIds.NONE);
+        GoneIds gone = GoneIds.NONE;
+        for (EventBlock event : events.subList(0, first)) {
+            gone = gone.with(event, 0);
+        }
+        return new Response.Surveyed(0, record, first, events.size(), 1_000, List.of(), gone);
     }
 
     @Override

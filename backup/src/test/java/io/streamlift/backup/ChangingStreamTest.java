@@ -101,6 +101,21 @@ class ChangingStreamTest {
     }
 
     @Test
+    void eventsThatOvertakeTheBackupAreAmongItsGoneIds() {
+        stream.record = stream.record.retaining(new Retention(0, Retention.UNLIMITED, 1, false));
+        stream.append(1);
+        stream.beforeRead.put(1, () -> {
+            stream.append(1, 1);
+            stream.first = 2;
+        });
+
+        SavedStream saved = backUp().segments(failures::add).next().getFirst();
+
+        assertThat(saved.firstPosition()).isEqualTo(2);
+        assertThat(stream.events.subList(0, 2)).allMatch(saved.goneIds()::mayHold);
+    }
+
+    @Test
     void metadataIsSavedWithTheLimitsThatItSet() {
         stream.append(1);
         var set = new StreamMetadata(1, 1_000, Events.json("$metadata", "{}"));

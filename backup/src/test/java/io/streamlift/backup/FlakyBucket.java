@@ -28,6 +28,7 @@ final class FlakyBucket implements Bucket {
         final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
         final Queue<BooleanSupplier> heldUp = new ConcurrentLinkedQueue<>();
         final AtomicInteger gets = new AtomicInteger();
+        volatile boolean listsNothing;
 
         void deliverSome(SplittableRandom random) {
             for (int count = heldUp.size(); count > 0; count--) {
@@ -62,6 +63,7 @@ final class FlakyBucket implements Bucket {
     public List<Entry> list(String prefix, boolean shallow) throws IOException {
         begin("list " + prefix);
         return server.objects.subMap(prefix, prefix + '\uffff').entrySet().stream()
+                .filter(_ -> !server.listsNothing)
                 .map(object -> {
                     String name = object.getKey().substring(prefix.length());
                     return shallow && name.contains("/")

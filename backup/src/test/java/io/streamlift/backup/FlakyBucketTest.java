@@ -1,5 +1,6 @@
 package io.streamlift.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Backs up and prunes in a {@link FlakyBucket}, also while another run is paused. After every step, the last finished generation must have
@@ -92,6 +94,52 @@ class FlakyBucketTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunThatOverlapsAFullOneKeepsNoEarlierGenerationFromThePrune(boolean isKilled) {
+        streams.forEach(stream -> stream.append(3));
+        backUp(connect(0), false);
+        try (GenerationWriter full = connect(0).begin(Part.WHOLE, SOURCE, true);
+                GenerationWriter scheduled = connect(0).begin(Part.WHOLE, SOURCE, false)) {
+            fill(scheduled, false);
+            fill(full, true);
+            var _ = full.finish(1, false, List.of());
+            if (!isKilled) {
+                assertThatThrownBy(() -> scheduled.finish(1, false, List.of())).hasMessageContaining("a full run");
+            }
+        }
+
+        backUp(connect(0), false);
+        prune(connect(0), 1);
+
+        assertThat(connect(0).generations(Part.WHOLE).getFirst().number()).isEqualTo(2);
+        requireRestorable(connect(0));
+    }
+
+    @Test
+    void aPruneFailsIfTheLastGenerationBuildsOnThoseBeforeAFullOne() {
+        streams.forEach(stream -> stream.append(3));
+        backUp(connect(0), false);
+        backUp(connect(0), true);
+        String manifest = "part-1-of-1/000002/manifest";
+        byte[] late = requireNonNull(server.objects.remove(manifest));
+        String index = "part-1-of-1/000002/000000.index";
+        byte[] lateIndex = requireNonNull(server.objects.remove(index));
+        server.objects.remove("part-1-of-1/000002/000000.checkpoint");
+        backUp(connect(0), false);
+        server.objects.put(index, lateIndex);
+        server.objects.put(manifest, late);
+
+        assertThatThrownBy(() -> prune(connect(0), 1)).hasMessageContaining("before the full one, 2");
+    }
+
+    @Test
+    void aRunFailsWhereNoListingShowsItsGeneration() {
+        server.listsNothing = true;
+
+        assertThatThrownBy(() -> backUp(connect(0), false)).hasMessageContaining("no command would find the backup");
+    }
+
     @Test
     void shortStreamsShareTheirRequests() {
         sizes = BucketStore.Sizes.USUAL;
@@ -142,24 +190,28 @@ class FlakyBucketTest {
         int[] sizesAtStart =
                 streams.stream().mapToInt(stream -> stream.events.size()).toArray();
         try (GenerationWriter writer = directory.begin(Part.WHOLE, SOURCE, full)) {
-            EarlierStreams earlier = writer.earlierStreams();
-            for (int number = 0; number < STREAMS / 2; number++) {
-                int first = 2 * number;
-                writer.writeSegment(number, segment -> {
-                    for (int index = first; index < first + 2; index++) {
-                        StreamName name = StreamName.of("s" + index);
-                        ChangingStream stream = streams.get(index);
-                        var backup = new StreamBackup(
-                                new StreamEntry(name, stream.record), 1, false, earlier.find(name), full, () -> 1);
-                        segment.add(name, backup::saved);
-                        backup.update(stream, segment, progress);
-                    }
-                });
-            }
+            fill(writer, full);
             var _ = writer.finish(1, false, List.of());
         }
         hasBackup = true;
         IntStream.range(0, STREAMS).forEach(index -> promised[index] = Math.max(promised[index], sizesAtStart[index]));
+    }
+
+    private void fill(GenerationWriter writer, boolean full) {
+        EarlierStreams earlier = writer.earlierStreams();
+        for (int number = 0; number < STREAMS / 2; number++) {
+            int first = 2 * number;
+            writer.writeSegment(number, segment -> {
+                for (int index = first; index < first + 2; index++) {
+                    StreamName name = StreamName.of("s" + index);
+                    ChangingStream stream = streams.get(index);
+                    var backup = new StreamBackup(
+                            new StreamEntry(name, stream.record), 1, false, earlier.find(name), full, () -> 1);
+                    segment.add(name, backup::saved);
+                    backup.update(stream, segment, progress);
+                }
+            });
+        }
     }
 
     private void prune(BackupDirectory directory, int keep) {

@@ -158,20 +158,26 @@ public final class BackupDirectory implements AutoCloseable {
 
     /**
      * Each part numbers its own generations, so after one has missed a run, a number stands for different days. Parts never begin at
-     * quite the same time, so one that began in the last fifth of the time between two runs of another belongs with the later.
+     * quite the same time, so one that began in the last fifth of the time between two runs of another belongs with the later. So does one
+     * that began nearer to the later, counting from how far apart the two parts began the time before.
      */
     private void requireSameRound(List<Generation> chosen) {
         Generation last = chosen.stream()
-                .max(Comparator.comparingLong(each -> begunMillis(each).orElse(0L)))
+                .max(Comparator.comparingLong(each -> each.begunMillis().orElse(0L)))
                 .orElseThrow();
-        long lastMillis = begunMillis(last).orElse(0L);
+        long lastMillis = last.begunMillis().orElse(0L);
         for (Generation each : chosen) {
-            long ownMillis = begunMillis(each).orElse(lastMillis);
+            long ownMillis = each.begunMillis().orElse(lastMillis);
+            long shiftedMillis = begunBefore(last)
+                    .flatMap(lastBefore ->
+                            begunBefore(each).map(ownBefore -> lastMillis - Math.max(0, lastBefore - ownBefore)))
+                    .orElse(ownMillis);
             for (Generation next : generations(each.part())) {
                 if (next.number() > each.number()
                         && ownMillis < lastMillis
-                        && begunMillis(next)
-                                .filter(millis -> lastMillis > millis - (millis - ownMillis) / 5)
+                        && next.begunMillis()
+                                .filter(millis -> lastMillis > millis - (millis - ownMillis) / 5
+                                        || shiftedMillis > millis - (millis - ownMillis) / 2)
                                 .isPresent()) {
                     throw new BackupException("the parts' generations are out of step: generation " + last.number()
                             + " of part " + last.part() + " began at " + Instant.ofEpochMilli(lastMillis)
@@ -182,8 +188,8 @@ public final class BackupDirectory implements AutoCloseable {
         }
     }
 
-    private static Optional<Long> begunMillis(Generation generation) {
-        return generation.soundManifest().map(Manifest::begunMillis);
+    private Optional<Long> begunBefore(Generation generation) {
+        return new Generation(this, generation.part(), generation.number() - 1).begunMillis();
     }
 
     private void requireSameBackup(Part part, int count, Optional<Source> source) {

@@ -31,8 +31,8 @@ public final class EarlierStreams {
     /**
      * What a run begins with.
      *
-     * @param latest the entry to go on from, which may be a part that an interrupted run left. It is never from before the last finished
-     *     generation, since the operator may have been told that those can be deleted
+     * @param latest the entry to go on from, which may be a part that an interrupted run left. It needs no generation that the last
+     *     finished one does not, since the operator may have been told that those can be deleted
      * @param best what to keep if the stream cannot be read
      * @param interrupted whether all of the latest was copied by runs that were interrupted since the last one that finished
      */
@@ -44,6 +44,12 @@ public final class EarlierStreams {
         SavedStream best = null;
         for (Cursor cursor : newestFirst) {
             SavedStream saved = cursor.advanceTo(name);
+            if (latest != null
+                    && cursor.generation.number() == lastFinished
+                    && latest.needsGenerationBefore(oldestNeededBy(saved))) {
+                // Its run began before this generation was finished.
+                latest = null;
+            }
             if (saved != null && saved.extents().stream().allMatch(cursor.generation::holds)) {
                 latest = latest == null && cursor.generation.number() >= lastFinished ? saved : latest;
                 best = best == null || hasMore(saved, best) ? saved : best;
@@ -58,6 +64,12 @@ public final class EarlierStreams {
         boolean interrupted =
                 latest != null && latest.extents().stream().allMatch(extent -> extent.generation() > lastFinished);
         return best == null ? null : new Found(latest, best, interrupted);
+    }
+
+    private int oldestNeededBy(@Nullable SavedStream ofLastFinished) {
+        return ofLastFinished == null
+                ? lastFinished
+                : ofLastFinished.extents().stream().mapToInt(Extent::generation).reduce(lastFinished, Math::min);
     }
 
     /** Gives an entry that has no events, since its stream could not be read, the best that there is of it. */

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -101,6 +102,50 @@ public record Generation(BackupDirectory directory, Part part, int number) {
                         .toList()));
     }
 
+    /** Whether it is whole and needs no other generation, as after {@code --full}. */
+    public boolean standsAlone() {
+        AtomicBoolean hasGaps = new AtomicBoolean();
+        return isFinished()
+                && !hasEntry(
+                        _ -> hasGaps.set(true),
+                        saved -> !saved.problem().isEmpty() || saved.needsGenerationBefore(number))
+                && !hasGaps.get();
+    }
+
+    /** Whether some of its events lie in the files of a generation before that one. */
+    public boolean needsGenerationBefore(Generation other) {
+        return hasEntry(_ -> {}, saved -> saved.needsGenerationBefore(other.number));
+    }
+
+    private boolean hasEntry(Consumer<String> gaps, Predicate<SavedStream> wanted) {
+        for (Iterator<List<SavedStream>> segments = segments(gaps); segments.hasNext(); ) {
+            if (segments.next().stream().anyMatch(wanted)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes its number for a run that begins at that time of day, unless another run has. */
+    boolean claim(UUID run, long begunMillis) throws IOException {
+        return store().create(claimFile(), CheckedFile.encode(out -> {
+            out.uuid(run);
+            out.varint(begunMillis);
+        }));
+    }
+
+    /** When its run began, whether or not that has finished. Releases before 0.5.0 said so only once it had. */
+    Optional<Long> begunMillis() {
+        return soundManifest()
+                .map(Manifest::begunMillis)
+                .or(() -> unlessDamaged(
+                                () -> CheckedFile.read(store(), claimFile()).payload(), _ -> {})
+                        .flatMap(claim -> {
+                            var _ = claim.uuid();
+                            return claim.hasMore() ? Optional.of(claim.varlong()) : Optional.empty();
+                        }));
+    }
+
     /** Tests whether it has an entry for a stream. Names must be asked for in rising order. */
     public Predicate<StreamName> listsInTurn() {
         var cursor = new EarlierStreams.Cursor(this);
@@ -159,6 +204,10 @@ public record Generation(BackupDirectory directory, Part part, int number) {
 
     private String fileOf(Extent extent) {
         return new Generation(directory, part, extent.generation()).dataFile(extent.segment());
+    }
+
+    private String claimFile() {
+        return file("claim");
     }
 
     private String manifestFile() {

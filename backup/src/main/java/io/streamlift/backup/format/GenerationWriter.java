@@ -24,6 +24,10 @@ public final class GenerationWriter implements AutoCloseable {
     private final Source source;
     private final Map<Integer, Integer> indexChecksums = new ConcurrentSkipListMap<>();
     private final AtomicLong streams = new AtomicLong();
+
+    /** The runs since the last finished one, when this one began. They have been interrupted, or may be running. */
+    private final List<Generation> unfinishedBefore;
+
     private @Nullable SavedSettings settings;
 
     /** Takes over the part's lock. */
@@ -34,11 +38,20 @@ public final class GenerationWriter implements AutoCloseable {
         List<Generation> earlier = directory.generations(part);
         Generation next = new Generation(
                 directory, part, earlier.isEmpty() ? 1 : earlier.getLast().number() + 1);
-        byte[] claim = CheckedFile.encode(out -> out.uuid(UUID.randomUUID()));
-        while (!store.create(next.file("claim"), claim)) {
+        UUID run = UUID.randomUUID();
+        while (!next.claim(run, System.currentTimeMillis())) {
             next = new Generation(directory, part, next.number() + 1);
         }
         generation = next;
+        if (others().noneMatch(generation::equals)) {
+            requireNotOvertaken();
+            throw new BackupException(
+                    "a listing of " + store.locate("")
+                            + " does not show what has just been written there, so no command would find the backup; use a path without unusual characters, or another server");
+        }
+        unfinishedBefore = others().filter(other -> other.number() < generation.number()).toList().reversed().stream()
+                .takeWhile(other -> !other.isFinished())
+                .toList();
     }
 
     /** They are listed after the claim. So either a prune has seen this run, or this run sees the generation that the prune keeps. */
@@ -81,11 +94,13 @@ public final class GenerationWriter implements AutoCloseable {
     /** The arguments are those of the {@link Manifest}. */
     public Generation finish(long begunMillis, boolean salvaged, List<String> gaps) {
         SavedSettings kept = settings == null ? earlierSettings() : settings;
-        // A prune may since have deleted what this one builds on.
-        if (others().anyMatch(other -> other.number() > generation.number() && other.isFinished())) {
-            throw new BackupException(
-                    "a run that began later has finished first, so generation " + generation.number() + " is given up");
+        // Otherwise no prune could delete what the full run was to replace, with the erased events in it.
+        if (unfinishedBefore.stream()
+                .anyMatch(other -> other.standsAlone() && generation.needsGenerationBefore(other))) {
+            throw new BackupException("a full run has finished first, and generation " + generation.number()
+                    + " builds on older ones, so it is given up; run this again");
         }
+        requireNotOvertaken();
         generation.finish(new Manifest(
                 begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps, kept));
         return generation;
@@ -97,6 +112,14 @@ public final class GenerationWriter implements AutoCloseable {
             lock.close();
         } catch (IOException e) {
             throw BackupException.of(store.locate(""), e);
+        }
+    }
+
+    /** A prune may since have deleted this generation, or what it builds on. */
+    private void requireNotOvertaken() {
+        if (others().anyMatch(other -> other.number() > generation.number() && other.isFinished())) {
+            throw new BackupException(
+                    "a run that began later has finished first, so generation " + generation.number() + " is given up");
         }
     }
 

@@ -2,6 +2,7 @@ package io.streamlift.backup.format;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.StreamMetadata;
@@ -101,7 +102,13 @@ public record SavedStream(
 
     /** What is restored from a backup of a standby is no standby. */
     public SavedStream asIfPromoted() {
-        ForcedRecovery opened = recovery.isStandby() ? recovery.givenUpAt(nextPosition()) : recovery;
+        ForcedRecovery opened = switch (mode()) {
+            case StreamMode.Standby _ -> recovery.givenUpAt(nextPosition());
+            // Before the fifth cluster version, a recovery left a standby's stream with only its unconfirmed cut.
+            case StreamMode.Restoring(long end)
+            when end == ForcedRecovery.STANDBY_CUT -> recovery.withCuts(recovery.cut(), nextPosition());
+            case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Restoring _ -> recovery;
+        };
         return new SavedStream(
                 name, factor, retention, deletedBelow, opened, extents, births, metadata, problem, goneIds);
     }
@@ -114,6 +121,10 @@ public record SavedStream(
         return extents.isEmpty() ? firstPosition() : extents.getLast().endPosition();
     }
 
+    boolean needsGenerationBefore(int number) {
+        return extents.stream().anyMatch(extent -> extent.generation() < number);
+    }
+
     /** Whether it has no events only because they have expired. Such a stream still exists, to a writer that asks. */
     public boolean hasOnlyExpired() {
         return extents.isEmpty()
@@ -122,12 +133,30 @@ public record SavedStream(
                 && !retention.deleted();
     }
 
-    /** Throws {@link BackupException} if the stream may have had later events when the generation was begun. */
-    public void requireUpToDate() {
-        if (!problem.isEmpty()) {
-            throw new BackupException("the backup lacks any events from position " + nextPosition()
-                    + " on, since it could not read the stream: " + problem);
+    /** Where a stream that was saved half restored was to end. For any other, it is where the entry ends. */
+    public long owedEnd() {
+        return switch (asIfPromoted().mode()) {
+            // Of a stream that could not be read, the end is not known.
+            case StreamMode.Restoring(long end) -> problem.isEmpty() && !retention.deleted() ? end : nextPosition();
+            case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Standby _ -> nextPosition();
+        };
+    }
+
+    /** Why a restore of this entry would not give the whole stream, or empty. */
+    public String shortfall() {
+        return owedEnd() > nextPosition() ? new StreamMode.Restoring(owedEnd()).describeAt(nextPosition()) : problem;
+    }
+
+    /** Throws {@link BackupException} if the stream was half restored, or may have had later events when the generation was begun. */
+    public void requireWhole() {
+        if (!shortfall().isEmpty()) {
+            throw new BackupException("the backup lacks any events from position " + nextPosition() + " on, since "
+                    + (problem.isEmpty() ? "" : "it could not read the stream: ") + shortfall());
         }
+    }
+
+    private StreamMode mode() {
+        return recovery.modeAt(nextPosition());
     }
 
     /** What the second release did not save follows all the entries, where that release does not look. */

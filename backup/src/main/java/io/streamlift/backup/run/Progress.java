@@ -33,6 +33,15 @@ public final class Progress {
         bytes.add(block.sizeBytes());
     }
 
+    /** Counts the stream as done if there is no problem, and otherwise names it. */
+    public void streamEnded(String stream, String problem) {
+        if (problem.isEmpty()) {
+            streamDone();
+        } else {
+            streamFailed(stream, problem);
+        }
+    }
+
     public void streamDone() {
         streams.increment();
     }

@@ -5,6 +5,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -12,6 +13,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class Retries {
     /** With these, a call outlasts an outage of about half a minute. */
     private static final int MAX_ATTEMPTS = 12;
+
+    /** A server that hangs fails each attempt only slowly, so the repeats of a request may take this long in all, pauses apart. */
+    private static final long MAX_REPEATING_NANOS = TimeUnit.SECONDS.toNanos(25);
 
     private static final long FIRST_PAUSE_MILLIS = 100;
     private static final long MAX_PAUSE_MILLIS = 10_000;
@@ -28,24 +32,35 @@ final class Retries {
     private static final long BETWEEN_REPORTS_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Consumer<RuntimeException> keepsFailing;
-    private long nextReportNanos = System.nanoTime();
+    private final LongSupplier nanoTime;
+    private long nextReportNanos;
 
     /** {@code keepsFailing} hears of requests that are being repeated, at most once in half a minute however many they are. */
     Retries(Consumer<RuntimeException> keepsFailing) {
+        this(keepsFailing, System::nanoTime);
+    }
+
+    Retries(Consumer<RuntimeException> keepsFailing, LongSupplier nanoTime) {
         this.keepsFailing = keepsFailing;
+        this.nanoTime = nanoTime;
+        nextReportNanos = nanoTime.getAsLong();
     }
 
     /** Throws what the last attempt threw. */
     <T> T of(Supplier<T> request) {
-        long beganNanos = System.nanoTime();
+        long beganNanos = nanoTime.getAsLong();
+        long repeatingNanos = 0;
         for (int attempt = 1; ; attempt++) {
+            long attemptNanos = nanoTime.getAsLong();
             try {
                 return request.get();
             } catch (RuntimeException e) {
-                if (attempt == MAX_ATTEMPTS || isRefusal(e)) {
+                long nowNanos = nanoTime.getAsLong();
+                repeatingNanos += attempt == 1 ? 0 : nowNanos - attemptNanos;
+                if (attempt == MAX_ATTEMPTS || repeatingNanos >= MAX_REPEATING_NANOS || isRefusal(e)) {
                     throw e;
                 }
-                if (attempt >= REPORTED_ATTEMPT || System.nanoTime() - beganNanos >= REPORTED_NANOS) {
+                if (attempt >= REPORTED_ATTEMPT || nowNanos - beganNanos >= REPORTED_NANOS) {
                     report(e);
                 }
             }
@@ -56,7 +71,7 @@ final class Retries {
     }
 
     private synchronized void report(RuntimeException failure) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = nanoTime.getAsLong();
         if (nowNanos - nextReportNanos >= 0) {
             nextReportNanos = nowNanos + BETWEEN_REPORTS_NANOS;
             keepsFailing.accept(failure);

@@ -50,6 +50,25 @@ class BackupDirectoryTest {
     }
 
     @Test
+    void aRunThatWasKilledShowsThatThePartsAreOutOfStep() throws IOException {
+        long now = System.currentTimeMillis();
+        List.of(now - 30_000, now - 5_000).forEach(millis -> write(new Part(1, 2), millis));
+        List.of(now - 30_000, now - 20_000, now).forEach(millis -> write(new Part(2, 2), millis));
+        Files.delete(dir.resolve("part-2-of-2/000003/manifest"));
+
+        assertThatThrownBy(() -> new BackupDirectory(dir).finished(null, 2, gaps::add))
+                .hasMessageContaining("out of step");
+    }
+
+    @Test
+    void partsThatAlwaysBeginFarApartAreInStep() {
+        List.of(100, 200, 300).forEach(millis -> write(new Part(1, 2), millis));
+        List.of(170, 270, 370).forEach(millis -> write(new Part(2, 2), millis));
+
+        assertThat(new BackupDirectory(dir).finished(null, 2, gaps::add)).hasSize(2);
+    }
+
+    @Test
     void aFailedFlushIsFinal() {
         DataWriter unflushable = new DataWriter() {
             @Override

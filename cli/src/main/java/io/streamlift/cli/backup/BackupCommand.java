@@ -209,9 +209,10 @@ public final class BackupCommand {
                     ProgressReport report = new ProgressReport(output)) {
                 List<Generation> generations = choice.generations(directory, output, report.progress());
                 bulk.run((client, pacer) -> {
+                    Restore.requireNoStandby(client);
                     Restore restore = new Restore(client, options, pacer, report.progress());
                     if (!settingsOnly) {
-                        generations.forEach(restore::run);
+                        restore.run(generations);
                     }
                     // Last, so that no application's token works before the streams are there.
                     if (!streamsOnly && options.newPrefix().equals(prefix)) {

@@ -119,20 +119,13 @@ final class OfflineBackup {
                 workers.start(() -> {
                     SavedStream saved = save(found, segment);
                     segment.add(found.stream, () -> saved);
-                    if (saved.problem().isEmpty()) {
-                        progress.streamDone();
-                    } else {
-                        progress.streamFailed(found.stream.toString(), saved.problem());
-                    }
+                    progress.streamEnded(found.stream.toString(), saved.shortfall());
                 });
             }
         });
     }
 
     private SavedStream save(Found found, SegmentWriter segment) {
-        List<ReplicaState> states = found.holders.stream()
-                .flatMap(node -> Stream.ofNullable(node.salvage().stateOf(found.stream)))
-                .toList();
         StreamRecord record = found.holders.stream()
                 .map(node -> node.salvage().lastKnownRecord(found.stream))
                 .max(Comparator.comparingInt(StreamRecord::epoch))
@@ -148,7 +141,7 @@ final class OfflineBackup {
                         .flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream())
                         .sorted(SalvagedBirths.LONGEST_MEASURED_FIRST)
                         .toList());
-        long first = Math.max(plan.firstPosition(), Math.min(plan.end(), expiredBelow(states, record)));
+        long first = Math.max(plan.firstPosition(), Math.min(plan.end(), plan.expiredBelow()));
         AtomicReference<GoneIds> goneIds = new AtomicReference<>(GoneIds.NONE);
         List<Extent> extents = copy(
                 plan,
@@ -158,14 +151,6 @@ final class OfflineBackup {
         return saved.withGoneIds(requireNonNull(goneIds.get()))
                 .withEvents(first, extents, SalvagedBirths.of(plan, System.currentTimeMillis()))
                 .withProblem(problemOf(found, record, plan));
-    }
-
-    private static long expiredBelow(List<ReplicaState> states, StreamRecord record) {
-        return states.stream()
-                .filter(state -> state.copyEpoch() == record.epoch())
-                .mapToLong(ReplicaState::expiredInOwnLog)
-                .max()
-                .orElse(0);
     }
 
     private List<Extent> copy(

@@ -28,6 +28,7 @@ final class StoppedNode {
     private final Consumer<String> gaps;
     private final NavigableSet<StreamName> ahead = new TreeSet<>();
     private final int id;
+    private final long clockMillis;
 
     /** The nodes that every replica in use lists, or null if there is none or the id was not searched for. */
     private @Nullable NodeList listedByAll;
@@ -40,6 +41,7 @@ final class StoppedNode {
     StoppedNode(OldDirectory directory, Consumer<String> gaps) {
         this.directory = directory;
         this.gaps = gaps;
+        clockMillis = directory.identity().map(directory.files()::clockMillis).orElse(0L);
         rewind();
         id = directory
                 .identity()
@@ -71,7 +73,7 @@ final class StoppedNode {
 
     /** A reading that the node's age clock had reached, or 0. */
     long clockMillis() {
-        return directory.identity().map(Identity::clockMillis).orElse(0L);
+        return clockMillis;
     }
 
     Path path() {

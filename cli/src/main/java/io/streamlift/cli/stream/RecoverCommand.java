@@ -22,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -152,8 +153,9 @@ final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    private StreamRecoverer recoverer(Session session, ClusterStatus status) {
-        return new StreamRecoverer(
+    private Function<StreamEntry, Attempt> recoverer(Session session, ClusterStatus status) {
+        LateRecords late = new LateRecords(session, directories);
+        StreamRecoverer recoverer = new StreamRecoverer(
                 session,
                 status,
                 new CopyFinder(session, status, directories, output::warn),
@@ -161,6 +163,14 @@ final class RecoverCommand implements Callable<Integer> {
                 expiry,
                 emptyOn,
                 accepted);
+        return stream -> late.merge(stream, accepted)
+                .map(recoverer::recover)
+                .orElseGet(() -> new Attempt(
+                        RecoveryResult.staysLost(
+                                stream,
+                                "a directory has deletions or limits that the rebuilt registry lacks, which it takes only after `streamlift cluster finalize`",
+                                List.of()),
+                        0));
     }
 
     private void recoverOne(Session session, ClusterStatus status, String stream) {
@@ -172,7 +182,7 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private void recoverAll(Session session, ClusterStatus status) {
-        StreamRecoverer recoverer = recoverer(session, status);
+        Function<StreamEntry, Attempt> recoverer = recoverer(session, status);
         recoverAll(session, recoverer, StreamCondition.LOST, _ -> true);
         if (status.nodes().stream().anyMatch(node -> !node.unvouched().isEmpty())) {
             recoverAll(session, recoverer, StreamCondition.WAITING, record -> status.needsRecovery(record.quorum()));
@@ -180,7 +190,10 @@ final class RecoverCommand implements Callable<Integer> {
     }
 
     private void recoverAll(
-            Session session, StreamRecoverer recoverer, StreamCondition condition, Predicate<StreamRecord> wanted) {
+            Session session,
+            Function<StreamEntry, Attempt> recoverer,
+            StreamCondition condition,
+            Predicate<StreamRecord> wanted) {
         StreamName after = null;
         do {
             var page = session.ask(
@@ -205,16 +218,16 @@ final class RecoverCommand implements Callable<Integer> {
                         + " are lost, so until four minutes after the loss a retry could store those anew;"
                         + " or they would still show events that may have expired. It is safe to interrupt this, and run it again.");
         Thread.sleep(wait);
-        StreamRecoverer recoverer = recoverer(session, session.status());
+        Function<StreamEntry, Attempt> recoverer = recoverer(session, session.status());
         for (int from = 0; from < streams.size(); from += PAGE_STREAMS) {
             recoverPage(recoverer, streams.subList(from, Math.min(from + PAGE_STREAMS, streams.size())));
         }
     }
 
-    private void recoverPage(StreamRecoverer recoverer, List<StreamEntry> streams) {
+    private void recoverPage(Function<StreamEntry, Attempt> recoverer, List<StreamEntry> streams) {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<CompletableFuture<Attempt>> begun = streams.stream()
-                    .map(stream -> CompletableFuture.supplyAsync(() -> recoverer.recover(stream), threads)
+                    .map(stream -> CompletableFuture.supplyAsync(() -> recoverer.apply(stream), threads)
                             .exceptionally(failure -> new Attempt(RecoveryResult.brokeOff(stream, failure), 0)))
                     .toList();
             for (int i = 0; i < streams.size(); i++) {

@@ -202,7 +202,7 @@ public final class Caller {
             case AdminRequest.CreateStreams(var streams) ->
                 streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
             case AdminRequest.MarkRestored(String prefix) -> require(Right.ADMIN, prefix);
-            case AdminRequest.MarkSalvage mark -> require(Right.ADMIN, mark.prefix());
+            case AdminRequest.MarkRestoring mark -> require(Right.ADMIN, mark.prefix());
             case AdminRequest.RecordRestore restore ->
                 require(Right.ADMIN, restore.stream().toString());
             case AdminRequest.FindMetadata(var streams) ->
@@ -233,6 +233,7 @@ public final class Caller {
                     AdminRequest.Drain _,
                     AdminRequest.Undrain _,
                     AdminRequest.Rebalance _,
+                    AdminRequest.GetChosenSettings _,
                     AdminRequest.SetDefaultFactor _,
                     AdminRequest.SetGracePeriod _ -> requireClusterOperator();
             default -> requireClusterAdmin();

@@ -7,7 +7,6 @@ import io.streamlift.protocol.rebuild.Inventory;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
-import io.streamlift.storage.Heard;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.WitnessStatement;
@@ -47,11 +46,7 @@ public final class InventoryReader {
                 identity.cluster(),
                 new DiskWatermark(identity.node(), identity.boot(), journalEnd),
                 durableEnd.orElse(0),
-                Math.max(
-                        identity.clockMillis(),
-                        files.heardInFull()
-                                .getOrDefault(identity.node(), Heard.NOTHING)
-                                .clockIn(identity.boot())),
+                files.clockMillis(identity),
                 identity.facts(),
                 identity.vacated(),
                 files.heard(),
@@ -61,7 +56,7 @@ public final class InventoryReader {
                         .mapToInt(statement -> statement.disk().node())
                         .distinct()
                         .toArray()),
-                durableEnd.isEmpty());
+                durableEnd.isEmpty() || !files.hasAllTables());
     }
 
     public Inventory head() {

@@ -248,7 +248,7 @@ public final class RecoveryPlan<T> {
     }
 
     /** The highest expiry position that any copy has. */
-    long expiredBelow() {
+    public long expiredBelow() {
         return copies.stream()
                 .mapToLong(copy -> copy.source.notes().expiredBelow(record.retention()))
                 .reduce(0, Math::max);

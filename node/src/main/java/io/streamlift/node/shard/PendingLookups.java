@@ -162,9 +162,16 @@ final class PendingLookups {
                 shard.registryClient.lookUpFresh(stream, shard.registryClient.unlessDisplaced(outcome));
             case CREATE -> {
                 shard.stats.count(Stat.STREAM_CREATIONS);
-                shard.registryClient.change(new RecordChange.Create(stream), outcome);
+                shard.registryClient.change(creationFor(stream, calls), outcome);
             }
         }
+    }
+
+    private RecordChange creationFor(StreamName stream, List<Call> calls) {
+        return shard.membership.hasFifthVersion()
+                        && calls.stream().filter(this::mayCreate).allMatch(Subscription.class::isInstance)
+                ? new RecordChange.CreateForSubscriber(stream)
+                : new RecordChange.Create(stream);
     }
 
     private void resolve(Inquiry inquiry, Replica replica, @Nullable StreamRecord answer) {
@@ -216,7 +223,10 @@ final class PendingLookups {
         if (createsStream(request) && (request.insist() || isHome(request.stream())) && question == Question.CREATE) {
             call.fail(
                     ErrorCode.REFUSED,
-                    "the stream cannot be created: this cluster is a mirror's standby, or has fewer nodes than the default factor");
+                    "the stream cannot be created: this cluster is a mirror's standby, or has fewer nodes than the default factor"
+                            + (call instanceof Subscription
+                                    ? ", or a restore under the stream's prefix has not ended"
+                                    : ""));
         } else if (call instanceof Subscription tail
                 && !createsStream(request)
                 && (request.insist() || isHome(request.stream()))) {

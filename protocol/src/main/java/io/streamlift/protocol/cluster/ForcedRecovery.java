@@ -92,7 +92,7 @@ public record ForcedRecovery(
      * must have seen it in a survey of the stream, since the chosen copy continues the restore only once it has stored this.
      */
     public boolean mayGiveWayTo(ForcedRecovery restore) {
-        return isOfRestoredStream() && restore.isRestore() && restore.epoch == epoch;
+        return restore.isRestore() && restore.epoch == epoch;
     }
 
     /**
@@ -106,6 +106,16 @@ public record ForcedRecovery(
         Rank newEnd = isRestore() && !restore.goneIds().isEmpty() ? restore.end : end;
         long lowestCut = Math.min(unconfirmedCut, restore.unconfirmedCut);
         return new ForcedRecovery(epoch, source, newEnd, earlier, cut, lowestCut);
+    }
+
+    /** The restore that this {@link #mayGiveWayTo}, so that the stream takes only imports until it reaches that end. Tails go by the old cut. */
+    public ForcedRecovery restoringTo(long newEnd) {
+        if (epoch == 0) {
+            return thenRestored(1, newEnd, GoneIds.NONE);
+        }
+        ForcedRecovery restore =
+                isRestore() ? this : new ForcedRecovery(epoch, cut == NO_CUT ? 0 : cut, RESTORED, earlier);
+        return restore.withCuts(newEnd, Math.min(unconfirmedCut, newEnd));
     }
 
     public boolean isRestore() {

@@ -19,7 +19,7 @@ import java.util.UUID;
  * @param heard how far it has heard its peers come
  * @param stated how far others have come by their statements to it as a witness
  * @param holdsEventsOf the nodes that have yet to take back events from it
- * @param journalIsBroken whether damage may hide changes of any replica
+ * @param isDamaged whether the journal is broken, or a file is missing or cut short
  */
 public record Inventory(
         UUID token,
@@ -32,7 +32,7 @@ public record Inventory(
         List<DiskWatermark> heard,
         List<DiskWatermark> stated,
         NodeList holdsEventsOf,
-        boolean journalIsBroken) {
+        boolean isDamaged) {
     /**
      * One replica, or the tombstone of one.
      *
@@ -85,6 +85,6 @@ public record Inventory(
         out.list(heard, DiskWatermark::write);
         out.list(stated, DiskWatermark::write);
         holdsEventsOf.write(out);
-        out.bool(journalIsBroken);
+        out.bool(isDamaged);
     }
 }

@@ -5,6 +5,7 @@ import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Rank;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
 import java.util.UUID;
@@ -65,7 +66,7 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || change instanceof Recover
                 || change instanceof ConfirmReset
                 || change instanceof MarkRestored
-                || change instanceof MarkSalvage
+                || change instanceof MarkRestoring
                 || change instanceof UnmarkRestored
                 || (change instanceof Rebuild rebuild && rebuild.step() instanceof RebuildStep.Open);
     }
@@ -345,6 +346,12 @@ public sealed interface AdminRequest extends RegistryRequest {
         }
     }
 
+    /**
+     * Gives a stream that a rebuild has left lost the deletions, limits and recoveries of a record that the rebuild lacked, if that is the
+     * later one. Answered {@code Records}. Needs the fifth cluster version.
+     */
+    record MergeLateRecord(StreamName stream, StreamRecord found) implements AdminRequest {}
+
     /** Answered {@code RecoveryWait}. */
     record GetRecoveryWait(StreamName stream) implements AdminRequest {}
 
@@ -379,12 +386,12 @@ public sealed interface AdminRequest extends RegistryRequest {
     record MarkRestored(String prefix) implements AdminRequest {}
 
     /**
-     * Says whether a complete salvage is being restored under the prefix. While it is, a stream that an append or a tail creates there
-     * starts {@link ForcedRecovery#UNSAVED}, since the salvage may have it. Answered {@code Done}.
+     * Says whether another cluster's streams are being restored under the prefix. While they are, a stream that an append creates there
+     * starts {@link ForcedRecovery#UNSAVED}, since the backup may have it. From the fifth cluster version on, no tail creates one. Answered {@code Done}.
      */
-    record MarkSalvage(String prefix, boolean isUnderWay) implements AdminRequest {}
+    record MarkRestoring(String prefix, boolean isUnderWay) implements AdminRequest {}
 
-    /** Ends every {@link MarkRestored} and {@link MarkSalvage}. Answered {@code Done}. */
+    /** Ends every {@link MarkRestored} and {@link MarkRestoring}. Answered {@code Done}. */
     record UnmarkRestored() implements AdminRequest {}
 
     /**
@@ -448,6 +455,9 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code Lineage}. Needs the fourth cluster version. */
     record GetLineage() implements AdminRequest {}
+
+    /** Answered {@code ChosenSettings}. Needs the fifth cluster version. */
+    record GetChosenSettings() implements AdminRequest {}
 
     /** Whether its answer is a whole table, which can be a hundred thousand times as large as the request. */
     default boolean listsTable() {

@@ -26,9 +26,18 @@ final class RebuildCodec {
                     STEPS.write(rebuild.step(), out);
                 });
         codec.add(113, AdminRequest.GetLineage.class, in -> new AdminRequest.GetLineage(), (get, out) -> {});
+        codec.add(22, AdminRequest.GetChosenSettings.class, in -> new AdminRequest.GetChosenSettings(), (get, out) -> {});
     }
 
     static void addRepliesTo(Union<RegistryReply> codec) {
+        codec.add(
+                22,
+                RegistryReply.ChosenSettings.class,
+                in -> new RegistryReply.ChosenSettings(in.bool(), in.bool()),
+                (chosen, out) -> {
+                    out.bool(chosen.defaultFactor());
+                    out.bool(chosen.gracePeriod());
+                });
         codec.add(
                 113,
                 RegistryReply.Lineage.class,

@@ -33,6 +33,9 @@ public sealed interface RecordChange {
      */
     record Create(StreamName stream) implements RecordChange {}
 
+    /** As {@link Create}, but it creates nothing under a prefix that is being restored. Needs the fifth cluster version. */
+    record CreateForSubscriber(StreamName stream) implements RecordChange {}
+
     /**
      * Sets {@code next} on a settled record. Refused if it names a retired node, or changes the factor against the
      * stream's latest wave.

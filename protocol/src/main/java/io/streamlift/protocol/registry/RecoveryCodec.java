@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.GetRecoveryWait;
 import io.streamlift.protocol.registry.AdminRequest.GetWitnessedPosition;
@@ -46,6 +47,14 @@ final class RecoveryCodec {
                     checked.actor().write(out);
                 });
         codec.add(
+                21,
+                AdminRequest.MergeLateRecord.class,
+                in -> new AdminRequest.MergeLateRecord(StreamName.read(in), StreamRecord.read(in)),
+                (merge, out) -> {
+                    merge.stream().write(out);
+                    merge.found().write(out);
+                });
+        codec.add(
                 161,
                 GetRecoveryWait.class,
                 in -> new GetRecoveryWait(StreamName.read(in)),
@@ -71,8 +80,8 @@ final class RecoveryCodec {
         codec.add(187, AdminRequest.UnmarkRestored.class, in -> new AdminRequest.UnmarkRestored(), (unmark, out) -> {});
         codec.add(
                 189,
-                AdminRequest.MarkSalvage.class,
-                in -> new AdminRequest.MarkSalvage(in.string(), in.bool()),
+                AdminRequest.MarkRestoring.class,
+                in -> new AdminRequest.MarkRestoring(in.string(), in.bool()),
                 (mark, out) -> {
                     out.string(mark.prefix());
                     out.bool(mark.isUnderWay());

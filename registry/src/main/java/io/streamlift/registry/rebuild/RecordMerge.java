@@ -8,6 +8,7 @@ import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.rebuild.Inventory;
 import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.rebuild.SkippedEpochs;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
@@ -27,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * keeps one entry of each in memory. Modelled in testing/spec/model/rebuild.pml.
  */
 final class RecordMerge {
-    /** Far more changes than a stream can have had since any node last heard of it. */
-    private static final int EPOCHS_SKIPPED = 1 << 20;
-
     private record Held(int node, Inventory.Entry entry) {}
 
     /** The next entry of one listing. */
@@ -142,14 +140,7 @@ final class RecordMerge {
 
     /** A lost stream may be recovered from a directory that turns up later, and must then begin above every ballot in that. */
     private StreamRecord pastMissingEpochs(StreamRecord record) {
-        return Quorums.isLost(record.quorum(), id -> !roster.goesOn(id))
-                ? new StreamRecord(
-                        record.epoch() + EPOCHS_SKIPPED,
-                        record.quorum(),
-                        record.next(),
-                        record.retention(),
-                        record.recovery())
-                : record;
+        return Quorums.isLost(record.quorum(), id -> !roster.goesOn(id)) ? SkippedEpochs.skip(record) : record;
     }
 
     private RebuildStep.Stream rebuilt(

@@ -220,7 +220,7 @@ final class Roster {
         });
         inventory.facts().excluded().stream().forEach(excluded::set);
         Stream.concat(inventory.heard().stream(), inventory.stated().stream()).forEach(disk -> noteListed(disk.node()));
-        if (inventory.journalIsBroken()) {
+        if (inventory.isDamaged()) {
             noteDamage(inventory.node());
         }
     }

@@ -40,12 +40,14 @@ final class ClusterCommands {
     Done setDefaultFactor(int factor) {
         Rejection.requireFactor(factor, Math.max(1, nodes.countLasting()));
         tables.factorDefaults.set(new FactorDefault("", factor, 0));
+        tables.globals.hasSetDefaultFactor = tables.globals.hasFifthVersion();
         return new Done("new streams start at factor " + factor);
     }
 
     Done setGracePeriod(long millis) {
         require(millis >= 0, "the grace period cannot be negative");
         tables.globals.graceMillis = millis;
+        tables.globals.hasSetGrace = tables.globals.hasFifthVersion();
         return new Done("a node's streams are repaired once it has been down for " + millis + " ms");
     }
 

@@ -9,6 +9,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.rebuild.SkippedEpochs;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.ListAwaitingReset;
@@ -184,6 +185,23 @@ final class RecoveryCommands {
         return Math.min(Math.max(certainEnd, checked.recovery().firstPosition()), Limits.MAX_POSITION);
     }
 
+    RegistryReply mergeLateRecord(AdminRequest.MergeLateRecord request) {
+        StreamName stream = request.stream();
+        Row row = tables.records.current(stream);
+        StreamRecord lost = row.record();
+        require(lost.exists() && nodes.needsRecovery(lost.quorum()), "stream '" + stream + "' is not lost");
+        StreamRecord merged = SkippedEpochs.merge(lost, request.found());
+        if (merged.epoch() != lost.epoch()) {
+            changes.install(stream, row, merged, row.mover());
+            if (merged.retention().deleted()) {
+                tables.metadata.remove(stream);
+            } else if (!merged.retention().hasLimitsOf(lost.retention())) {
+                changes.noteNewLimits(stream, merged);
+            }
+        }
+        return new Records(List.of(merged));
+    }
+
     RegistryReply waitOf(StreamName stream) {
         NodeList quorum = tables.records.stored(stream).record().quorum();
         RegistryReply obstacle = nodes.needsRecovery(quorum) ? obstacleFromOldNodes(stream) : null;
@@ -226,11 +244,11 @@ final class RecoveryCommands {
         return new RegistryReply.Done("");
     }
 
-    RegistryReply markSalvage(AdminRequest.MarkSalvage mark) {
+    RegistryReply markRestoring(AdminRequest.MarkRestoring mark) {
         if (mark.isUnderWay()) {
-            require(tables.salvagedPrefixes.add(mark.prefix()), "too many restores of salvages have not ended");
+            require(tables.restoringPrefixes.add(mark.prefix()), "too many restores have not ended");
         } else {
-            tables.salvagedPrefixes.remove(mark.prefix());
+            tables.restoringPrefixes.remove(mark.prefix());
         }
         return new RegistryReply.Done("");
     }
@@ -238,7 +256,7 @@ final class RecoveryCommands {
     RegistryReply unmarkRestored() {
         requireRestoresRecorded();
         tables.restoredPrefixes.clear();
-        tables.salvagedPrefixes.remove("");
+        tables.restoringPrefixes.remove("");
         return new RegistryReply.Done("");
     }
 

@@ -47,6 +47,12 @@ public final class Globals {
     public long viewVersion;
     public int defaultFactor = 1;
     public long graceMillis = 60_000;
+
+    /** Whether each of those two has been set since the fifth cluster version, if only to the value that a new cluster has. */
+    public boolean hasSetDefaultFactor;
+
+    public boolean hasSetGrace;
+
     public long lastWaveId;
     public long wavesEnded;
 
@@ -115,6 +121,10 @@ public final class Globals {
         firstReleaseServedUntilMillis = in.fixed64();
         firstReleaseHoldUntilMillis = in.fixed64();
         firstReleaseHoldUntilWorkedMillis = in.varlong();
+        if (in.hasMore()) {
+            hasSetDefaultFactor = in.bool();
+            hasSetGrace = in.bool();
+        }
     }
 
     void save() {
@@ -141,6 +151,10 @@ public final class Globals {
             out.fixed64(firstReleaseServedUntilMillis);
             out.fixed64(firstReleaseHoldUntilMillis);
             out.varint(firstReleaseHoldUntilWorkedMillis);
+            if (hasFifthVersion()) {
+                out.bool(hasSetDefaultFactor);
+                out.bool(hasSetGrace);
+            }
         });
     }
 }

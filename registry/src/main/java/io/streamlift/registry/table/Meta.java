@@ -43,7 +43,7 @@ public final class Meta {
         TOKENS_CHANGE,
         RESTORED_PREFIXES,
         FEED,
-        SALVAGED_PREFIXES,
+        RESTORING_PREFIXES,
         REBUILD,
         FACTOR_DEFAULT,
         AUDIT,

@@ -27,8 +27,8 @@ public final class Tables {
     /** Those that have been restored from another cluster's backup since the last reset of subscribers. */
     public final RestoredPrefixes restoredPrefixes;
 
-    /** Those under which the restore of a complete salvage has begun and not ended. */
-    public final RestoredPrefixes salvagedPrefixes;
+    /** Those under which a restore from another cluster has begun and not ended. */
+    public final RestoredPrefixes restoringPrefixes;
 
     public final FeedTable feed;
     public final RebuildTable rebuild;
@@ -57,7 +57,7 @@ public final class Tables {
         audit = new AuditTable(meta);
         backups = new BackupTable(meta);
         restoredPrefixes = new RestoredPrefixes(meta, Meta.Kind.RESTORED_PREFIXES);
-        salvagedPrefixes = new RestoredPrefixes(meta, Meta.Kind.SALVAGED_PREFIXES);
+        restoringPrefixes = new RestoredPrefixes(meta, Meta.Kind.RESTORING_PREFIXES);
         feed = new FeedTable(meta);
         rebuild = new RebuildTable(meta);
     }

@@ -242,11 +242,11 @@ class RecoveryCommandsTest {
     @Test
     void aSalvageGivesACutOnlyToWhatApplicationsCreateWhileItIsRestored() {
         scene.ask(new AdminRequest.MarkRestored("a/backup/"));
-        scene.ask(new AdminRequest.MarkSalvage("a/", true));
+        scene.ask(new AdminRequest.MarkRestoring("a/", true));
         List.of("a/during", "b").forEach(name -> scene.create(1, name));
         scene.ask(new AdminRequest.CreateStreams(
                 List.of(new NewStream(StreamName.of("a/saved"), 1, Retention.EVERYTHING))));
-        scene.ask(new AdminRequest.MarkSalvage("a/", false));
+        scene.ask(new AdminRequest.MarkRestoring("a/", false));
         List.of("a/after", "a/backup/after").forEach(name -> scene.create(1, name));
 
         assertThat(List.of("a/after", "a/backup/after", "a/during", "a/saved", "b"))
@@ -287,7 +287,7 @@ class RecoveryCommandsTest {
     }
 
     @Test
-    void aRestoreGivesWayOnlyToOneOfItsOwnEpochAndAForcedRecoveryToNone() {
+    void aRestoreOrARecoveryGivesWayOnlyToARestoreOfItsOwnEpoch() {
         ForcedRecovery first = ForcedRecovery.NONE.thenRestored(9, 2, GoneIds.NONE);
         ForcedRecovery later = ForcedRecovery.NONE.thenRestored(9, 5, GoneIds.NONE);
         StreamName restored = StreamName.of("restored");
@@ -302,8 +302,12 @@ class RecoveryCommandsTest {
         ForcedRecovery other = ForcedRecovery.NONE.thenRestored(2, 5, GoneIds.NONE);
         assertThat(scene.rejection(new AdminRequest.RecordRestore(restored, 10, other)))
                 .contains("takes only");
-        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 2, other)))
+        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 2, later)))
                 .contains("takes only");
+        scene.ask(new AdminRequest.RecordRestore(
+                STREAM, 2, scene.record(STREAM).recovery().restoringTo(9)));
+        assertThat(scene.record(STREAM).recovery().modeAt(4)).isEqualTo(new StreamMode.Restoring(9));
+        assertThat(scene.record(STREAM).recovery().modeAt(9)).isEqualTo(new StreamMode.AwaitingReset(4));
     }
 
     @ParameterizedTest

@@ -19,14 +19,15 @@ import io.streamlift.storage.sealed.History;
 import io.streamlift.storage.sealed.Progress;
 import io.streamlift.storage.sealed.SealedStore;
 import io.streamlift.storage.sealed.States;
+import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.StoreSizes;
 import io.streamlift.storage.table.UnreadableException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -150,9 +151,21 @@ public final class SetAsideDirectory implements AutoCloseable {
                 : OptionalLong.empty();
     }
 
-    /** What {@code NodeStorage.heard} would give. */
-    public Map<Integer, Heard> heardInFull() {
-        return HeardFile.read(folder);
+    /** The latest reading of the node's age clock that was saved. The identity's own may be ten minutes older. */
+    public long clockMillis(Identity identity) {
+        return Math.max(
+                identity.clockMillis(),
+                HeardFile.read(folder)
+                        .getOrDefault(identity.node(), Heard.NOTHING)
+                        .clockIn(identity.boot()));
+    }
+
+    /** Whether every table that the manifest lists is there in its full length. It reads none of them. */
+    public boolean hasAllTables() {
+        return Arrays.stream(Tree.values())
+                .allMatch(tree -> store.runs(tree).stream()
+                        .flatMap(run -> run.tables().stream())
+                        .allMatch(store.files(tree)::isWhole));
     }
 
     @Override

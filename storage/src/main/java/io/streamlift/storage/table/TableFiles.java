@@ -61,6 +61,15 @@ public final class TableFiles implements AutoCloseable {
         });
     }
 
+    /** Whether the table's file is there, and has not been cut short. */
+    public synchronized boolean isWhole(Table table) {
+        try (var _ = openWhole(table)) {
+            return true;
+        } catch (DamagedException | UncheckedIOException e) {
+            return false;
+        }
+    }
+
     /**
      * Gives up tables that the manifest has durably ceased to list. The files that a crash left behind go with the
      * first of them, since until then an earlier manifest might have come back.

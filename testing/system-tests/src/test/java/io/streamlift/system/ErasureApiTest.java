@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -184,6 +185,34 @@ class ErasureApiTest {
                 .isEqualTo(shown("export/1"));
         String unnumbered = lines.replace("export/", "unnumbered/").replaceAll("\"position\":\\d+,", "");
         cluster.cli("import " + Files.writeString(file, unnumbered)).failedSaying("line 3: an erasure must be");
+    }
+
+    @Test
+    void anImportErasesNoEventThatItIsNotGivenAsErased(@TempDir Path dir) throws IOException {
+        append("renumbered/1", "first", "secret", "last");
+        cluster.cli("stream erase renumbered/1 1").succeeded();
+        Path file = dir.resolve("events.jsonl");
+        cluster.cli("export " + file + " --prefix renumbered/").succeeded();
+        List<String> lines = Files.readAllLines(file);
+        append("renumbered/live", "a", "b");
+
+        Files.write(file, renumbered(lines.subList(1, 4), "renumbered/new", 0));
+        cluster.cli("import " + file).failedSaying("line 3: this erasure names position 1");
+        Files.write(file, renumbered(lines, "renumbered/live", 2));
+        cluster.cli("import " + file).failedSaying("whose event the file does not have");
+
+        assertThat(shown("renumbered/live")).containsExactly("\"a\"", "\"b\"");
+        Files.writeString(file, Files.readString(file).replace("\"erasure\":true", "\"erasure\":false"));
+        cluster.cli("import " + file).succeeded();
+        assertThat(shown("renumbered/live")).hasSize(6).startsWith("\"a\"", "\"b\"");
+    }
+
+    private static List<String> renumbered(List<String> lines, String stream, int first) {
+        return IntStream.range(0, lines.size())
+                .mapToObj(index -> lines.get(index)
+                        .replace("renumbered/1", stream)
+                        .replaceFirst("\"position\":\\d+", "\"position\":" + (first + index)))
+                .toList();
     }
 
     @Test

@@ -69,6 +69,47 @@ class KilledRestoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStreamWithANewNameTakesAppendsOnlyOnceItIsWholeAndThenNeedsNoReset(boolean continues) throws Exception {
+        String renaming = copyOf("backup") + " --prefix s --as t";
+        try (TestCluster fresh = new TestCluster("killed-renaming", 1)) {
+            if (continues) {
+                fresh.cli("backup restore " + renaming + " --generation 1").succeeded();
+            }
+            killRestore(fresh, renaming, "t", FIRST_EVENTS);
+            assertThat(appendInHaste(fresh, "t")).isNotInstanceOf(AppendResult.Appended.class);
+
+            assertThat(fresh.cli("backup restore " + renaming).succeeded().err())
+                    .doesNotContain("confirm-reset");
+
+            assertThat(appendInHaste(fresh, "t")).isEqualTo(new AppendResult.Appended(ALL_EVENTS, ALL_EVENTS + 1));
+            assertThat(fresh.blocking.describe("t").record().recovery().awaitsReset())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void noSubscriptionCreatesAStreamUntilTheRestoreHasEnded() throws Exception {
+        Path backup = copyOf("backup");
+        try (TestCluster fresh = new TestCluster("killed-restore-tail", 1)) {
+            killRestoreAndSeeAppendsRefused(fresh, backup);
+
+            assertThatThrownBy(() -> fresh.client
+                            .withDeadline(Duration.ofSeconds(3))
+                            .blocking()
+                            .subscribe("later", 0)
+                            .poll(Duration.ofSeconds(10)))
+                    .isInstanceOfSatisfying(
+                            StreamliftException.class, e -> assertThat(e.code()).isNotEqualTo(ErrorCode.LOST));
+            assertThat(fresh.blocking.list("later")).isEmpty();
+
+            fresh.cli("backup restore " + backup).succeeded();
+            fresh.blocking.subscribe("later", 0).close();
+            assertThat(fresh.blocking.list("later")).hasSize(1);
+        }
+    }
+
     @Test
     void aSalvageNeedsNoResetOnceItIsWhole() throws Exception {
         Path salvage = copyOf("salvage");
@@ -154,16 +195,21 @@ class KilledRestoreTest {
         }
     }
 
-    private static void killRestoreAndSeeAppendsRefused(TestCluster cluster, Path backup) throws Exception {
-        String line = "backup restore " + backup + " --cap 0.5 --dir " + cluster.local.dir();
+    /** Kills a restore once the stream has come beyond that position. */
+    static void killRestore(TestCluster cluster, String arguments, String stream, long position) throws Exception {
+        String line = "backup restore " + arguments + " --cap 0.5 --dir " + cluster.local.dir();
         Process restore = Cli.java("io.streamlift.cli.Main", line.split(" ", -1))
                 .inheritIO()
                 .start();
         try {
-            TestCluster.eventually("the restore is under way", () -> endOf(cluster) > FIRST_EVENTS);
+            TestCluster.eventually("the restore is under way", () -> endOf(cluster, stream) > position);
         } finally {
             restore.destroyForcibly().waitFor();
         }
+    }
+
+    private static void killRestoreAndSeeAppendsRefused(TestCluster cluster, Path backup) throws Exception {
+        killRestore(cluster, backup.toString(), "s", FIRST_EVENTS);
 
         assertThat(appendInHaste(cluster)).isNotInstanceOf(AppendResult.Appended.class);
         assertThat(answerToOneAppend(cluster)).isInstanceOfSatisfying(Response.Failure.class, failure -> {
@@ -183,14 +229,22 @@ class KilledRestoreTest {
     }
 
     private static AppendResult appendInHaste(TestCluster cluster) {
+        return appendInHaste(cluster, "s");
+    }
+
+    static AppendResult appendInHaste(TestCluster cluster, String stream) {
         try (StreamliftClient hasty = StreamliftClient.connect(
                 ClientOptions.of(cluster.local.addresses()).withDeadline(Duration.ofSeconds(3)))) {
-            return hasty.append("s", TestCluster.oneEvent()).join();
+            return hasty.append(stream, TestCluster.oneEvent()).join();
         }
     }
 
     private static long endOf(TestCluster cluster) {
-        return cluster.client.retention("s").get().join().nextPosition();
+        return endOf(cluster, "s");
+    }
+
+    static long endOf(TestCluster cluster, String stream) {
+        return cluster.client.retention(stream).get().join().nextPosition();
     }
 
     private static ForcedRecovery recoveryOf(TestCluster cluster) {

@@ -187,6 +187,75 @@ class RebuiltRegistryTest {
         }
     }
 
+    @Test
+    void aDirectoryThatTurnsUpLateBringsItsDeletionsAndLimits() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-late", 2)) {
+            LocalCluster local = cluster.local;
+            LocalProcess late = local.nodes().getLast();
+            List.of("s/truncated", "s/lifted", "gone").forEach(stream -> fill(cluster, stream, 3, 10));
+            cluster.wave("", 1, late.name());
+            cluster.client.retention("s/lifted").limit(0, 3).join();
+            cluster.cli("registry export " + dir.resolve("export")).succeeded();
+            cluster.cli("stream truncate s/truncated --before 2").succeeded();
+            cluster.client.retention("s/lifted").limit(0, 0).join();
+            fill(cluster, "s/lifted", 3, 10);
+            cluster.client.retention("gone").deleteForGood().join();
+            Map<String, List<String>> before = under(cluster, "s/");
+            local.stop();
+            loseRegistry(local);
+            foundRegistry(local);
+            List<LocalProcess> others = local.nodes().subList(0, 1);
+            inventory(others.getFirst()).succeeded();
+            int id = Cli.run("node inventory " + inventoryOf(late) + " --json --data-dir " + late.dataDir())
+                    .json()
+                    .get("id")
+                    .asInt();
+            assertThat(rebuild(
+                                    local,
+                                    others,
+                                    " --export " + dir.resolve("export") + " --accept-data-loss --without " + id)
+                            .exitCode())
+                    .isEqualTo(Exit.INCOMPLETE);
+            local.start(others);
+            cluster.reconnect();
+
+            Cli recovered = cluster.cli("stream recover --all --accept-data-loss --on-count show --from-dir "
+                            + late.dataDir().resolve("node"))
+                    .succeeded();
+
+            assertThat(recovered.out()).doesNotContain("is older");
+            assertThat(under(cluster, "s/")).isEqualTo(before);
+            assertThat(cluster.blocking.append("gone", TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Deleted.class);
+        }
+    }
+
+    @Test
+    void aDirectoryWhoseTableIsCutShortOrMissingIsRefusedAsDamaged() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-damaged", 1)) {
+            LocalProcess node = cluster.local.nodes().getFirst();
+            fill(cluster, "s", 30, 50_000);
+            node.stop();
+            node.start();
+            cluster.local.stop();
+            inventory(node).succeeded();
+            rebuild(cluster.local, List.of(node), " --dry-run").succeeded();
+            Path table;
+            try (var files = Files.list(node.dataDir().resolve("node"))) {
+                table = files.filter(file -> file.getFileName().toString().startsWith("history-"))
+                        .findAny()
+                        .orElseThrow();
+            }
+
+            Files.write(table, Arrays.copyOf(Files.readAllBytes(table), 1_000));
+            inventory(node).succeeded();
+            rebuild(cluster.local, List.of(node), " --dry-run").failedSaying("is damaged");
+            Files.delete(table);
+            inventory(node).succeeded();
+            rebuild(cluster.local, List.of(node), " --dry-run").failedSaying("is damaged");
+        }
+    }
+
     private static List<Map<String, List<String>>> contents(TestCluster cluster) {
         return PREFIXES.stream().map(prefix -> under(cluster, prefix)).toList();
     }
