@@ -2,6 +2,7 @@ package io.streamlift.backup;
 
 import static io.streamlift.client.BlockingClient.await;
 
+import io.streamlift.backup.format.BackupClocks;
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.EarlierStreams;
@@ -64,13 +65,16 @@ public final class Backup {
         long begunMillis = System.currentTimeMillis();
         try (GenerationWriter writer =
                 directory.begin(part, new Source(await(client.view()).cluster(), prefix), full)) {
+            long clusterMillis = clusterMillis(client);
+            writer.setClocks(BackupClocks.of(System.currentTimeMillis(), clusterMillis));
+            LongSupplier timeOfDay = laterOf(System::currentTimeMillis, clusterMillis);
             EarlierStreams earlier = writer.earlierStreams();
             AtomicInteger segments = new AtomicInteger();
             Workers.run(SEGMENTS_AT_ONCE, workers -> {
                 Listing.under(client, prefix)
                         .filter(listed -> part.holds(listed.stream()))
                         .gather(Gatherers.windowFixed(AdminRequest.ListByPrefix.MAX_LIMIT))
-                        .flatMap(listed -> prepare(listed, earlier, full))
+                        .flatMap(listed -> prepare(listed, earlier, full, timeOfDay))
                         .gather(Gatherers.windowFixed(STREAMS_IN_SEGMENT))
                         .forEach(streams -> {
                             int number = segments.getAndIncrement();
@@ -100,11 +104,11 @@ public final class Backup {
         }
     }
 
-    private Stream<StreamBackup> prepare(List<StreamEntry> listed, EarlierStreams earlier, boolean full) {
+    private Stream<StreamBackup> prepare(
+            List<StreamEntry> listed, EarlierStreams earlier, boolean full, LongSupplier timeOfDay) {
         List<StreamName> names = listed.stream().map(StreamEntry::stream).toList();
         Set<StreamName> withMetadata = await(client.admin().findMetadata(names));
         var facts = await(client.admin().send(new AdminRequest.GetBackupFacts(names), RegistryReply.BackupFacts.class));
-        LongSupplier timeOfDay = laterOf(System::currentTimeMillis, facts.wallMillis());
         return IntStream.range(0, listed.size())
                 .mapToObj(i -> new StreamBackup(
                         listed.get(i),
@@ -116,8 +120,14 @@ public final class Backup {
                         timeOfDay));
     }
 
+    /** The cluster's time of day. */
+    static long clusterMillis(StreamliftClient client) {
+        return await(client.admin().send(new AdminRequest.GetBackupFacts(List.of()), RegistryReply.BackupFacts.class))
+                .wallMillis();
+    }
+
     /** This machine's clock may be the slow one that stamped the events, and would then find their times right. */
-    static LongSupplier laterOf(LongSupplier ownClock, long registryMillis) {
+    public static LongSupplier laterOf(LongSupplier ownClock, long registryMillis) {
         long slowMillis = Math.max(0, registryMillis - ownClock.getAsLong());
         return () -> ownClock.getAsLong() + slowMillis;
     }

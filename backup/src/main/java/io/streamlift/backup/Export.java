@@ -1,7 +1,5 @@
 package io.streamlift.backup;
 
-import static io.streamlift.client.BlockingClient.await;
-
 import io.streamlift.backup.format.Birth;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
@@ -11,8 +9,6 @@ import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.StreamMode;
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
@@ -62,12 +58,10 @@ public final class Export {
     }
 
     public static void run(StreamliftClient client, String prefix, Pacer pacer, Progress progress, Taker taker) {
-        var facts =
-                await(client.admin().send(new AdminRequest.GetBackupFacts(List.of()), RegistryReply.BackupFacts.class));
         new Export(
                         name -> new PacedStream(client.waitingForRoom(), StreamName.of(name), pacer),
                         progress,
-                        Backup.laterOf(System::currentTimeMillis, facts.wallMillis()),
+                        Backup.laterOf(System::currentTimeMillis, Backup.clusterMillis(client)),
                         taker)
                 .run(client.blocking()
                         .list(prefix)

@@ -20,7 +20,8 @@ record FirstRecord(SavedStream saved, long end, Origin origin) {
     /** {@code epochStep} takes the stream beyond any epoch that a subscriber may name. */
     ForcedRecovery recovery(GoneIds gone, int epochStep) {
         ForcedRecovery last = last();
-        // If it is given up, only a later epoch has its cut apply to tails that name the saved one. None names the first.
+        // If it is given up, only a later epoch has its cut apply to tails that name the saved one. None names the
+        // first.
         int nextEpoch = last.epoch() <= 1 ? 1 : last.epoch() + 1;
         ForcedRecovery restore = last.thenRestored(mayLackEvents() ? last.epoch() + epochStep : nextEpoch, end, gone);
         if (saved.owedEnd() > saved.nextPosition()) {

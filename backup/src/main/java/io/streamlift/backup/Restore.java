@@ -90,9 +90,7 @@ public final class Restore {
         this.pacer = pacer;
         this.progress = progress;
         clusterVersion = await(client.admin().versions()).cluster();
-        var facts =
-                await(client.admin().send(new AdminRequest.GetBackupFacts(List.of()), RegistryReply.BackupFacts.class));
-        clocks = new RestoreClocks(System::currentTimeMillis, facts.wallMillis());
+        clocks = new RestoreClocks(System::currentTimeMillis, Backup.clusterMillis(client));
     }
 
     /** Takes a generation of each part. */
@@ -135,6 +133,10 @@ public final class Restore {
         if (isMarked) {
             markUnderWay(options.prefix, true);
         }
+        long clockErrorMillis = generation
+                .soundManifest()
+                .map(manifest -> manifest.clocks().errorSeenAt(clocks.laterMillis()))
+                .orElse(0L);
         // First, since an application may fill such a stream while the others are restored.
         Predicate<StreamName> isUnsaved = generation.listsInTurn().negate();
         cutEmptyStreams(generation.part(), listed -> isUnsaved.test(listed.stream()));
@@ -144,9 +146,10 @@ public final class Restore {
                     progress::failed,
                     segment -> segment.stream()
                             .filter(saved -> saved.name().toString().startsWith(options.prefix))
-                            .map(SavedStream::asIfPromoted)
+                            .map(saved -> saved.asIfPromoted().withBirthsEarlierBy(clockErrorMillis))
                             .gather(Gatherers.mapConcurrent(
-                                    STREAMS_READ_AHEAD, saved -> targetOf(saved, recoveryOf(saved, events, originOf(isFinal)))))
+                                    STREAMS_READ_AHEAD,
+                                    saved -> targetOf(saved, recoveryOf(saved, events, originOf(isFinal)))))
                             .flatMap(Optional::stream)
                             .gather(Gatherers.windowFixed(AdminRequest.CreateStreams.MAX_STREAMS))
                             .forEach(batch -> start(events, batch, originOf(isFinal), workers)));

@@ -21,6 +21,10 @@ final class RestoreClocks {
         return ownClock.getAsLong() + clusterAheadMillis;
     }
 
+    long laterMillis() {
+        return ownClock.getAsLong() + Math.max(0, clusterAheadMillis);
+    }
+
     /**
      * The ids with their time as the cluster's nodes will read it, or none if no retry can come any more. They count as young as the slower
      * clock has them, and as new if they are from its future.

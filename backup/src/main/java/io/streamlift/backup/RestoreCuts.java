@@ -81,6 +81,11 @@ final class RestoreCuts {
         Response.Surveyed now = stream.survey();
         seen = now.record();
         long end = now.nextPosition();
+        if (end < own.source()) {
+            // The first reading of this run came further, so the fault has passed or may pass, and another run can go
+            // on.
+            return;
+        }
         // An unfinished restore has cuts that hold for all that it has stored, though this run could not read so far.
         if (!lastRecovery().isUnfinishedAt(end) && needsLowerCut()) {
             recordInPlace();

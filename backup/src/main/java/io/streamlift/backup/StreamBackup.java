@@ -146,6 +146,15 @@ final class StreamBackup {
         boolean sameHistory = keeps(record.recovery(), before)
                 && state.firstPosition() >= before.firstPosition()
                 && state.nextPosition() >= before.nextPosition();
+        if (!before.extents().isEmpty()
+                && earlier != null
+                && record.recovery().epoch() != before.recovery().epoch()
+                && (!sameHistory || record.retention().firstPosition() > before.firstPosition())) {
+            progress.note(
+                    listed.stream() + " has been recovered by force, and may have lost some of its saved events "
+                            + before.firstPosition() + " to " + (before.nextPosition() - 1)
+                            + ". Only earlier generations have those, so restore them with --generation and --as before you prune.");
+        }
         set(SavedStream.of(listed.stream(), factor, record)
                 .withMetadata(described.metadata())
                 .withGoneIds(state.goneIds().seenAt(timeOfDay.getAsLong()))

@@ -164,7 +164,7 @@ class FlakyBucketTest {
         } catch (UncheckedIOException e) {
             assertThat(e).hasMessageContaining("no answer");
         } catch (BackupException e) {
-            assertThat(e).hasMessageMatching(".*(has finished first|nothing is deleted).*");
+            assertThat(e).hasMessageMatching(".*(has finished first|nothing is deleted|still has files).*");
         }
         damage.clear();
         server.deliverSome(random);

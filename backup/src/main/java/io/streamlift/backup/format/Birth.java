@@ -42,6 +42,10 @@ public record Birth(long position, long lagMillis, long latestMillis) {
         return timeMillis;
     }
 
+    Birth earlierBy(long millis) {
+        return new Birth(position, lagMillis - millis, latestMillis - millis);
+    }
+
     static Birth read(WireReader in) {
         return new Birth(in.varlong(), in.fixed64(), in.fixed64());
     }

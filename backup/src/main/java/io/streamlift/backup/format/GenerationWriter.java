@@ -29,6 +29,7 @@ public final class GenerationWriter implements AutoCloseable {
     private final List<Generation> unfinishedBefore;
 
     private @Nullable SavedSettings settings;
+    private BackupClocks clocks = BackupClocks.UNKNOWN;
 
     /** Takes over the part's lock. */
     GenerationWriter(Closeable lock, BackupDirectory directory, Part part, Source source) throws IOException {
@@ -91,6 +92,10 @@ public final class GenerationWriter implements AutoCloseable {
         settings = saved;
     }
 
+    public void setClocks(BackupClocks readings) {
+        clocks = readings;
+    }
+
     /** The arguments are those of the {@link Manifest}. */
     public Generation finish(long begunMillis, boolean salvaged, List<String> gaps) {
         SavedSettings kept = settings == null ? earlierSettings() : settings;
@@ -102,7 +107,14 @@ public final class GenerationWriter implements AutoCloseable {
         }
         requireNotOvertaken();
         generation.finish(new Manifest(
-                begunMillis, streams.get(), List.copyOf(indexChecksums.values()), source, salvaged, gaps, kept));
+                begunMillis,
+                streams.get(),
+                List.copyOf(indexChecksums.values()),
+                source,
+                salvaged,
+                gaps,
+                kept,
+                clocks));
         return generation;
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The file that finishes a generation, and so is written last. The second release wrote, and reads, only the first three fields,
- * and the third release all but the settings.
+ * and the third release those before the settings, and the fourth those before the clocks.
  *
  * @param begunMillis the generation holds every event that was acknowledged before this time of day
  * @param indexChecksums that of each segment's index
@@ -24,7 +24,8 @@ public record Manifest(
         @Nullable Source source,
         boolean salvaged,
         List<String> gaps,
-        SavedSettings settings) {
+        SavedSettings settings,
+        BackupClocks clocks) {
     static Manifest read(WireReader in) {
         long begunMillis = in.varlong();
         long streams = in.varlong();
@@ -37,8 +38,17 @@ public record Manifest(
                         Source.read(in),
                         in.bool(),
                         in.list(WireReader::string),
-                        in.hasMore() ? SavedSettings.read(in) : SavedSettings.NONE)
-                : new Manifest(begunMillis, streams, checksums, null, false, List.of(), SavedSettings.NONE);
+                        in.hasMore() ? SavedSettings.read(in) : SavedSettings.NONE,
+                        in.hasMore() ? BackupClocks.read(in) : BackupClocks.UNKNOWN)
+                : new Manifest(
+                        begunMillis,
+                        streams,
+                        checksums,
+                        null,
+                        false,
+                        List.of(),
+                        SavedSettings.NONE,
+                        BackupClocks.UNKNOWN);
     }
 
     void write(WireWriter out) {
@@ -49,5 +59,6 @@ public record Manifest(
         out.bool(salvaged);
         out.list(gaps, (gap, to) -> to.string(gap));
         settings.write(out);
+        clocks.write(out);
     }
 }

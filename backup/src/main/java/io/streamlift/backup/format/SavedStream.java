@@ -100,6 +100,16 @@ public record SavedStream(
                 name, factor, retention, deletedBelow, recovery, extents, births, metadata, problem, ids);
     }
 
+    /** The same, without the error of the clock that its run went by. A stream that could not be read has an earlier run's births. */
+    public SavedStream withBirthsEarlierBy(long millis) {
+        return millis == 0 || !problem.isEmpty()
+                ? this
+                : withEvents(
+                        0,
+                        extents,
+                        births.stream().map(birth -> birth.earlierBy(millis)).toList());
+    }
+
     /** What is restored from a backup of a standby is no standby. */
     public SavedStream asIfPromoted() {
         ForcedRecovery opened = switch (mode()) {

@@ -17,11 +17,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Response;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** A bucket of Amazon S3, or of a server with its API. */
@@ -102,8 +104,7 @@ public final class S3Bucket implements Bucket {
     @Override
     public void delete(String key) throws IOException {
         try {
-            var _ = call(() -> client.deleteObject(
-                    delete -> delete.bucket(address.bucket()).key(address.prefix() + key)));
+            var _ = call(() -> remove(key));
         } catch (NoSuchFileException gone) {
             // Some servers say so, where Amazon's reports success.
         }
@@ -116,17 +117,42 @@ public final class S3Bucket implements Bucket {
 
     private ListObjectsV2Response listPage(ListObjectsV2Request request) {
         ListObjectsV2Response page = client.listObjectsV2(request);
-        if (page.name() == null) {
-            throw new IllegalStateException(
-                    "its answer is not that of an S3 server; is this the address of a console?");
-        }
+        requireOfServer(page.name() != null);
         return page;
+    }
+
+    /** A proxy may answer for the server with a page of its own, and a status of 200. */
+    private static void requireOfServer(boolean isAsAServersAnswer) {
+        if (!isAsAServersAnswer) {
+            throw new IllegalStateException(
+                    "its answer is not that of an S3 server; is this the address of a console, or a proxy's page?");
+        }
+    }
+
+    private static boolean isEmpty(S3Response answer) {
+        SdkHttpResponse http = answer.sdkHttpResponse();
+        return http.statusCode() == 204
+                || http.firstMatchingHeader("Content-Length").map("0"::equals).orElseGet(() -> !isPage(answer));
+    }
+
+    private static boolean isPage(S3Response answer) {
+        return answer.sdkHttpResponse()
+                .firstMatchingHeader("Content-Type")
+                .filter(type -> type.startsWith("text/html"))
+                .isPresent();
+    }
+
+    private boolean remove(String key) {
+        requireOfServer(isEmpty(
+                client.deleteObject(delete -> delete.bucket(address.bucket()).key(address.prefix() + key))));
+        return true;
     }
 
     /** The JDK takes an answer that is cut off in its headers for one with no body. */
     private byte[] download(String key, @Nullable String range) {
         var answer = client.getObjectAsBytes(
                 get -> get.bucket(address.bucket()).key(address.prefix() + key).range(range));
+        requireOfServer(answer.response().eTag() != null && !isPage(answer.response()));
         byte[] bytes = answer.asByteArrayUnsafe();
         if (bytes.length < Objects.requireNonNullElse(answer.response().contentLength(), 1L)) {
             throw new IllegalStateException("its answer was cut off");
@@ -136,13 +162,14 @@ public final class S3Bucket implements Bucket {
 
     /** The digest has the server refuse bytes that were damaged on their way. */
     private boolean upload(String key, byte[] bytes, @Nullable String ifNoneMatch) {
-        client.putObject(
+        var answer = client.putObject(
                 put -> put.bucket(address.bucket())
                         .key(address.prefix() + key)
                         .ifNoneMatch(ifNoneMatch)
                         .contentMD5(Md5Utils.md5AsBase64(bytes)),
                 RequestBody.fromContentProvider(
                         () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
+        requireOfServer(answer.eTag() != null && isEmpty(answer));
         return true;
     }
 

@@ -22,6 +22,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An answer that is cut off, anywhere, must lead to a retry, and never pass for a short or missing file. */
 class CutAnswersTest {
@@ -72,7 +74,7 @@ class CutAnswersTest {
 
     @Test
     void aServerThatKeepsFailingIsReportedWhileItIsTriedAgain() throws IOException {
-        String whole = "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: 1\r\n\r\nx";
+        String whole = "HTTP/1.1 %s\r\nETag: x\r\nConnection: close\r\nContent-Length: 1\r\n\r\nx";
         answers.addAll(Collections.nCopies(5, whole.formatted("503 Service Unavailable")));
         answers.add(whole.formatted("200 OK"));
 
@@ -81,9 +83,26 @@ class CutAnswersTest {
         assertThat(warnings).singleElement().asString().contains("Trying again", ":" + server.getLocalPort(), "503");
     }
 
+    /** A web server gives a static page an ETag too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Content-Type: text/plain", "Content-Type: text/html\r\nETag: x"})
+    void aProxysPagePassesForNoAnswerOfTheServer(String headers) throws IOException {
+        String page = "HTTP/1.1 200 OK\r\nConnection: close\r\n" + headers + "\r\nContent-Length: 4\r\n\r\nsoon";
+        String answer = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"x-1\"\r\nContent-Length: %d\r\n\r\n%s";
+
+        answers.addAll(List.of(page, answer.formatted(4, "true")));
+        assertThat(store.read("file")).asString(UTF_8).isEqualTo("true");
+        answers.addAll(List.of(page, answer.formatted(0, "")));
+        store.replace("file", new byte[0]);
+        assertThat(answers).isEmpty();
+        answers.addAll(List.of(page, "HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n"));
+        store.delete("file");
+        assertThat(answers).isEmpty();
+    }
+
     private void withEachCut(String status, String body, ThrowingCallable check) throws Throwable {
-        String whole =
-                "HTTP/1.1 " + status + "\r\nConnection: close\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        String whole = "HTTP/1.1 " + status + "\r\nETag: x\r\nConnection: close\r\nContent-Length: " + body.length()
+                + "\r\n\r\n" + body;
         for (int length = 0; length < whole.length(); length += length < whole.length() - body.length() ? 2 : 13) {
             answers.clear();
             answers.add(whole.substring(0, length));

@@ -2,7 +2,9 @@ package io.streamlift.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.backup.Backup;
 import io.streamlift.backup.Listing;
+import io.streamlift.backup.format.BackupClocks;
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.SavedStream;
@@ -31,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -54,14 +57,21 @@ final class OfflineBackup {
     private final Progress progress;
     private final Consumer<String> gaps;
 
+    /** This machine's clock may be the slow one that stamped some of the events. */
+    private final LongSupplier timeOfDay;
+
     /** {@code gaps} is told of whatever may hide streams that cannot be named. */
     OfflineBackup(List<StoppedNode> nodes, Progress progress, Consumer<String> gaps) {
         this.nodes = nodes;
         this.progress = progress;
         this.gaps = gaps;
+        timeOfDay = Backup.laterOf(System::currentTimeMillis, lastWallMillis());
     }
 
     void writeTo(GenerationWriter writer) {
+        if (lastWallMillis() > 0) {
+            writer.setClocks(BackupClocks.of(System.currentTimeMillis(), lastWallMillis()));
+        }
         hearWitnesses();
         AtomicInteger segments = new AtomicInteger();
         Workers.run(SEGMENTS_AT_ONCE, workers -> {
@@ -75,6 +85,10 @@ final class OfflineBackup {
                     });
         });
         new UnaccountedNodes(nodes).reportTo(gaps, highestListed.get());
+    }
+
+    private long lastWallMillis() {
+        return nodes.stream().mapToLong(StoppedNode::lastWallMillis).max().orElse(0);
     }
 
     /** Does for each directory what its node's start would: takes back the events that witnesses hold, and sees whether it is old. */
@@ -149,7 +163,7 @@ final class OfflineBackup {
                 segment,
                 gone -> goneIds.updateAndGet(ids -> ids.withRecent(gone, System.currentTimeMillis())));
         return saved.withGoneIds(requireNonNull(goneIds.get()))
-                .withEvents(first, extents, SalvagedBirths.of(plan, System.currentTimeMillis()))
+                .withEvents(first, extents, SalvagedBirths.of(plan, timeOfDay.getAsLong()))
                 .withProblem(problemOf(found, record, plan));
     }
 

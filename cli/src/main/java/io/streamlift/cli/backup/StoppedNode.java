@@ -4,6 +4,7 @@ import io.streamlift.cli.stream.OldDirectory;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
@@ -74,6 +75,16 @@ final class StoppedNode {
     /** A reading that the node's age clock had reached, or 0. */
     long clockMillis() {
         return clockMillis;
+    }
+
+    /** The node's time of day at that reading, counted from its start, or 0 if the directory does not say. */
+    long lastWallMillis() {
+        return directory
+                .identity()
+                .map(Identity::facts)
+                .map(NodeFacts::clock)
+                .map(atBoot -> atBoot.wallMillis() + Math.max(0, clockMillis - atBoot.countMillis()))
+                .orElse(0L);
     }
 
     Path path() {

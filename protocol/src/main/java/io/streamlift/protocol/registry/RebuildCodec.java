@@ -26,7 +26,8 @@ final class RebuildCodec {
                     STEPS.write(rebuild.step(), out);
                 });
         codec.add(113, AdminRequest.GetLineage.class, in -> new AdminRequest.GetLineage(), (get, out) -> {});
-        codec.add(22, AdminRequest.GetChosenSettings.class, in -> new AdminRequest.GetChosenSettings(), (get, out) -> {});
+        codec.add(
+                22, AdminRequest.GetChosenSettings.class, in -> new AdminRequest.GetChosenSettings(), (get, out) -> {});
     }
 
     static void addRepliesTo(Union<RegistryReply> codec) {

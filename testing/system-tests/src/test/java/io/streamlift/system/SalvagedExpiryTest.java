@@ -20,13 +20,18 @@ class SalvagedExpiryTest {
                     .orElseThrow();
             fill(cluster, "s", 3, 10);
             cluster.client.retention("s").limit(1_000, 0).join();
-            eventually("the events have expired", () -> cluster.blocking.read("s", 0, 10).isEmpty());
+            eventually(
+                    "the events have expired",
+                    () -> cluster.blocking.read("s", 0, 10).isEmpty());
             cluster.wave("s", 1, target.name());
             cluster.local.stop();
 
             Cli.run("backup salvage " + dir + " " + left.dataDir()).failedSaying("most of its nodes are missing");
 
-            assertThat(Cli.run("backup verify " + dir + " --json").json().get("events").asLong())
+            assertThat(Cli.run("backup verify " + dir + " --json")
+                            .json()
+                            .get("events")
+                            .asLong())
                     .isZero();
         }
     }
