@@ -4,8 +4,12 @@ import static io.streamlift.system.StreamContents.fill;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.backup.format.BackupDirectory;
+import io.streamlift.backup.format.Birth;
+import io.streamlift.backup.format.SavedStream;
 import io.streamlift.local.LocalProcess;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +37,38 @@ class SalvagedExpiryTest {
                             .get("events")
                             .asLong())
                     .isZero();
+        }
+    }
+
+    /** The other node's clock is the right one here, so the first node and the salvage are two hours slow. */
+    @Test
+    void aSalvageOnAMachineWithASlowClockSavesYoungEventsAsYoung(@TempDir Path dir) throws Exception {
+        long slowMillis = Duration.ofHours(2).toMillis();
+        try (TestCluster cluster = new TestCluster("salvaged-slow", 2)) {
+            LocalProcess slow = cluster.homeOf("s");
+            LocalProcess right = cluster.local.nodes().stream()
+                    .filter(node -> !node.name().equals(slow.name()))
+                    .findAny()
+                    .orElseThrow();
+            fill(cluster, "s", 1, 10);
+            long stampMillis = cluster.readAll("s").getFirst().timeMillis();
+            cluster.local.faults().setClockOffset(right, slowMillis);
+            right.stop();
+            right.start();
+            cluster.local.stop();
+
+            Cli.run("backup salvage " + dir + " " + slow.dataDir() + " " + right.dataDir())
+                    .succeeded();
+
+            try (BackupDirectory backup = new BackupDirectory(dir)) {
+                SavedStream saved = backup.finished(null, 0, _ -> {})
+                        .getFirst()
+                        .segments(_ -> {})
+                        .next()
+                        .getFirst();
+                assertThat(Birth.millisOf(saved.births(), 0, stampMillis))
+                        .isGreaterThan(stampMillis + slowMillis - 60_000);
+            }
         }
     }
 }
