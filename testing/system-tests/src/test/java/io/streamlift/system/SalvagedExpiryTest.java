@@ -17,12 +17,12 @@ class SalvagedExpiryTest {
     @Test
     void whatHadExpiredStaysGoneThoughOnlyANodeThatHasLeftKnowsTheLatestRecord(@TempDir Path dir) throws Exception {
         try (TestCluster cluster = new TestCluster("salvaged-expiry", 2)) {
+            fill(cluster, "s", 3, 10);
             LocalProcess left = cluster.homeOf("s");
             LocalProcess target = cluster.local.nodes().stream()
                     .filter(node -> !node.name().equals(left.name()))
                     .findAny()
                     .orElseThrow();
-            fill(cluster, "s", 3, 10);
             cluster.client.retention("s").limit(1_000, 0).join();
             eventually(
                     "the events have expired",
@@ -45,12 +45,12 @@ class SalvagedExpiryTest {
     void aSalvageOnAMachineWithASlowClockSavesYoungEventsAsYoung(@TempDir Path dir) throws Exception {
         long slowMillis = Duration.ofHours(2).toMillis();
         try (TestCluster cluster = new TestCluster("salvaged-slow", 2)) {
+            fill(cluster, "s", 1, 10);
             LocalProcess slow = cluster.homeOf("s");
             LocalProcess right = cluster.local.nodes().stream()
                     .filter(node -> !node.name().equals(slow.name()))
                     .findAny()
                     .orElseThrow();
-            fill(cluster, "s", 1, 10);
             long stampMillis = cluster.readAll("s").getFirst().timeMillis();
             cluster.local.faults().setClockOffset(right, slowMillis);
             right.stop();
