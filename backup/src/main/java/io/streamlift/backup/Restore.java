@@ -129,7 +129,7 @@ public final class Restore {
         if (!isFinal && !isRenaming()) {
             markPrefix(generation.soundManifest().map(Manifest::source));
         }
-        boolean isMarked = isFinal && !isRenaming() && clusterVersion >= ClusterVersion.FOURTH;
+        boolean isMarked = isFinal && !isRenaming();
         if (isMarked) {
             markUnderWay(options.prefix, true);
         }

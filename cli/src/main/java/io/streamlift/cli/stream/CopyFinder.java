@@ -133,7 +133,7 @@ final class CopyFinder {
                 LastExclusion.suffice(latest, quorum.size(), formerFactor),
                 hasAllAcknowledged,
                 holders.stream()
-                        .filter(holder -> quorum.all(id -> !mayBeLatestOf(id, holder)))
+                        .filter(holder -> quorum.all(id -> !mayBeLatestOf(id, holder)) && !isUnknown(holder))
                         .toList());
     }
 
@@ -160,6 +160,13 @@ final class CopyFinder {
     private boolean hasLastDiskOf(int node) {
         return directories.stream()
                 .anyMatch(directory -> directory.isOf(status.nodes().get(node - 1)) && reachesEndOf(node, directory));
+    }
+
+    /** A registry that was rebuilt without a node's inventory knows nothing of its directory. */
+    private boolean isUnknown(Holder holder) {
+        return holder instanceof InDirectory(OldDirectory directory)
+                && directory.identity().isPresent()
+                && status.nodes().stream().noneMatch(directory::isOf);
     }
 
     /** A directory whose identity is damaged is judged by its journal alone. */

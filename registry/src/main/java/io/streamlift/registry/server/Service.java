@@ -160,6 +160,10 @@ final class Service {
             case NodeRequest.Change change
             when change.changes().stream().anyMatch(RecordChange.MarkCommitted.class::isInstance) ->
                 "the end of an exclusion is recorded";
+            case NodeRequest.Change change
+            when change.changes().stream().anyMatch(RecordChange.CreateForSubscriber.class::isInstance) ->
+                "a subscriber's creation can be told apart";
+            case AdminRequest.MergeLateRecord _ -> "a rebuilt registry takes a late record";
             default -> null;
         };
     }

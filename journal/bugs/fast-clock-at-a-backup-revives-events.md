@@ -1,0 +1,15 @@
+# A fast clock during a backup brought expired events back
+
+**Found by** an outside test of the operator's tools, by a model, at 23fa5ce3.
+
+**How it showed.** Events under a limit of 40 s were saved at 25 s and restored at 50 s. If the registry's clock or that of the backup's machine was an hour fast, the new cluster showed them.
+
+**Cause.** Births go by the later of the two clocks, so that a slow one expires nothing early. A fast one then moves them into the future.
+
+**Fix.** The manifest has both readings. If the later has still not come at the restore, that clock was the wrong one, and the restore moves the births back by the difference.
+
+**Tests.** `BackupClockTest.aRestoreTakesBackAFastClocksErrorOnlyWhileItsTimeHasNotCome`.
+
+**Options.** The median of three clocks was proposed. But two of the three are often one machine's, and a slow machine would then outvote the right clock and lose events. Falling back to the stamps needs no format, but loses events that a slow clock stamped.
+
+**What remains.** A restore that comes after the fast clock's time cannot tell it from the right one, and keeps events for longer by that clock's error. An export has no manifest, so the same holds of every import of one that was made under a fast clock.
