@@ -68,16 +68,19 @@ public final class SettingsRestore {
     private void restore(SavedSettings saved, List<Generation> generations, String prefix) {
         attempt("the defaults for retention", () -> restoreDefaults(saved.defaults(), prefix));
         attempt("the default factors", () -> restoreFactors(saved.factors(), prefix));
-        if (prefix.isEmpty() && saved.defaultFactor() != 0) {
+        if (!prefix.isEmpty()) {
+            return;
+        }
+        List<TokenInfo> tokens = saved.tokens();
+        if (saved.defaultFactor() != 0) {
             attempt("the settings", () -> restoreSettings(saved));
-            List<TokenInfo> tokens = saved.tokens();
             if (tokens == null) {
                 progress.note("The backup has no tokens, since it was not made by the cluster's admin.");
-            } else if (!tokens.isEmpty()) {
-                attempt(
-                        "the tokens",
-                        () -> restoreTokens(withLaterRevocations(tokens, generations), saved.tokensMillis()));
             }
+        }
+        // A salvage has revoked tokens, and no settings.
+        if (tokens != null && !tokens.isEmpty()) {
+            attempt("the tokens", () -> restoreTokens(withLaterRevocations(tokens, generations), saved.tokensMillis()));
         }
     }
 

@@ -32,6 +32,19 @@ public record SavedSettings(
                 .toList();
     }
 
+    /** The same, with tokens that have been revoked since these were saved. */
+    public SavedSettings withRevocations(List<TokenInfo> revoked) {
+        return revoked.isEmpty()
+                ? this
+                : new SavedSettings(
+                        defaultFactor,
+                        graceMillis,
+                        defaults,
+                        factors,
+                        TokenInfo.withRevocations(tokens == null ? List.of() : tokens, revoked),
+                        tokensMillis);
+    }
+
     public static SavedSettings read(WireReader in) {
         return new SavedSettings(
                 in.varint(),

@@ -1,5 +1,6 @@
 package io.streamlift.cli.backup;
 
+import io.streamlift.cli.session.Revocations;
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.Part;
@@ -79,6 +80,10 @@ final class SalvageCommand implements Callable<Integer> {
                             report.progress(),
                             gap)
                     .writeTo(writer);
+            writer.setSettings(writer.earlierSettings()
+                    .withRevocations(dataDirectories.stream()
+                            .flatMap(directory -> Revocations.in(directory, output).stream())
+                            .toList()));
             writer.finish(begunMillis, true, gaps);
             return report.finish("Salvaged");
         } finally {

@@ -1,5 +1,6 @@
 package io.streamlift.cli.rebuild;
 
+import io.streamlift.cli.session.Revocations;
 import io.streamlift.cli.session.Output;
 import io.streamlift.node.recovery.InventoryReader;
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -36,7 +37,7 @@ public final class InventoryCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (SetAsideDirectory files = SetAsideDirectory.open(SetAsideDirectory.ofStoppedNode(dataDir))) {
-            InventoryReader reader = new InventoryReader(files);
+            InventoryReader reader = new InventoryReader(files, Revocations.in(dataDir, output));
             NodeInfo node = reader.head().facts().self();
             long replicas = ListingFile.INVENTORY.write(file, reader.head(), reader::forEach);
             output.print(

@@ -1,5 +1,6 @@
 package io.streamlift.cli.rebuild;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
@@ -165,7 +166,7 @@ public final class RebuildCommand implements Callable<Integer> {
                 .map(NodeInfo::name)
                 .toList();
         List<String> notes = new ArrayList<>(losses(plan));
-        notes.addAll(export == null ? withoutExport() : fromExport(export));
+        notes.addAll(export == null ? withoutExport() : fromExport(export, plan.tokens()));
         if (plan.feed().isOn()) {
             notes.add(
                     "The feed is on. Its groups go on from their checkpoints, and are told of this rebuild as of a vouch.");
@@ -213,17 +214,17 @@ public final class RebuildCommand implements Callable<Integer> {
                         + " Before the applications start, run `streamlift backup restore --settings-only`, or set them again.");
     }
 
-    private static List<String> fromExport(RegistryExport export) {
+    private static List<String> fromExport(RegistryExport export, List<TokenInfo> tokens) {
         List<String> sentences = new ArrayList<>();
         sentences.add("The settings, the defaults for retention and gRPC metadata are those of "
                 + Instant.ofEpochMilli(export.takenMillis()) + ". New streams start at factor " + export.defaultFactor()
                 + (export.factors().isEmpty()
                         ? "."
                         : ", apart from those under the prefixes that `streamlift settings` lists."));
-        export.tokens().stream()
+        tokens.stream()
                 .filter(token -> !token.revoked() && !token.hasExpiredAt(System.currentTimeMillis()))
                 .forEach(token -> sentences.add(
-                        "Token " + token.id() + " (" + token.name() + ") works, even if it has been revoked since."));
+                        "Token " + token.id() + " (" + token.name() + ") works, since no node has saved a revocation of it."));
         export.restoredPrefixes()
                 .forEach(prefix -> sentences.add("The restore under '" + prefix
                         + "' awaits `streamlift stream confirm-reset --all`, even if you have run that since."));

@@ -1,5 +1,6 @@
 package io.streamlift.gateway.access;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
@@ -60,6 +61,11 @@ public final class Authenticator {
         tokens = new KnownTokens(registry);
         errands = new AdminProxy(registry);
         audit = new AuditQueue(registry);
+    }
+
+    /** The listener is given each newer table of tokens, with those that are revoked. It must not block. */
+    public void onNewTokens(Consumer<List<TokenInfo>> listener) {
+        tokens.onNewTable(listener);
     }
 
     /** The gate of a node that is not secured. */

@@ -1,5 +1,6 @@
 package io.streamlift.gateway.access;
 
+import java.util.function.Consumer;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
@@ -74,6 +75,8 @@ final class KnownTokens {
 
     private volatile long renewedMillis = TokenLease.NEVER;
 
+    private Consumer<List<TokenInfo>> tableListener = _ -> {};
+
     /** Whether the callers have been told that the lease has ended. */
     private boolean suspended;
 
@@ -116,6 +119,10 @@ final class KnownTokens {
     /** The lease's clock: monotonic, but counting the time for which the machine seems to have been suspended. */
     long nowMillis() {
         return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong()) + skippedMillis;
+    }
+
+    synchronized void onNewTable(Consumer<List<TokenInfo>> listener) {
+        tableListener = listener;
     }
 
     long version() {
@@ -342,6 +349,7 @@ final class KnownTokens {
     private void adopt(RegistryReply.Tokens newer) {
         if (newer.version() > table.version()) {
             install(newer.version(), newer.tokens());
+            tableListener.accept(newer.tokens());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.streamlift.node.recovery;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -28,7 +29,7 @@ public final class InventoryReader {
     private final Inventory head;
 
     /** Replays the journal in memory. Throws {@link IllegalArgumentException} if the directory cannot have an inventory. */
-    public InventoryReader(SetAsideDirectory files) {
+    public InventoryReader(SetAsideDirectory files, List<TokenInfo> revokedTokens) {
         this.files = files;
         Identity identity = files.identity();
         if (identity == null || identity.cluster() == null || identity.facts() == null) {
@@ -56,7 +57,8 @@ public final class InventoryReader {
                         .mapToInt(statement -> statement.disk().node())
                         .distinct()
                         .toArray()),
-                durableEnd.isEmpty() || !files.hasAllTables());
+                durableEnd.isEmpty() || !files.hasAllTables(),
+ revokedTokens);
     }
 
     public Inventory head() {

@@ -1,5 +1,7 @@
 package io.streamlift.protocol.access;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
@@ -22,6 +24,9 @@ public record TokenInfo(
         TokenLimits limits,
         long expiresMillis) {
     public static final long NEVER = 0;
+
+    /** Every node fetches the whole table after each change, and this keeps it within one frame. */
+    public static final int MAX_IN_CLUSTER = 1_000;
 
     private static final int REVOKED = 1;
 
@@ -61,6 +66,14 @@ public record TokenInfo(
         if (expiresMillis != NEVER) {
             out.fixed64(expiresMillis);
         }
+    }
+
+    /** Saved tokens together with later revocations, by id. A revocation of another token with a saved one's id is another cluster's. */
+    public static List<TokenInfo> withRevocations(List<TokenInfo> saved, List<TokenInfo> revoked) {
+        Map<Long, TokenInfo> byId = new TreeMap<>();
+        saved.forEach(token -> byId.put(token.id, token));
+        revoked.forEach(token -> byId.merge(token.id, token, (own, _) -> own.digest.equals(token.digest) ? token : own));
+        return List.copyOf(byId.values());
     }
 
     /** A revoked token has no limits. */

@@ -1,5 +1,6 @@
 package io.streamlift.protocol.rebuild;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -20,6 +21,7 @@ import java.util.UUID;
  * @param stated how far others have come by their statements to it as a witness
  * @param holdsEventsOf the nodes that have yet to take back events from it
  * @param isDamaged whether the journal is broken, or a file is missing or cut short
+ * @param revokedTokens those that it knows of. An inventory of release 0.4.0 has none
  */
 public record Inventory(
         UUID token,
@@ -32,7 +34,8 @@ public record Inventory(
         List<DiskWatermark> heard,
         List<DiskWatermark> stated,
         NodeList holdsEventsOf,
-        boolean isDamaged) {
+        boolean isDamaged,
+        List<TokenInfo> revokedTokens) {
     /**
      * One replica, or the tombstone of one.
      *
@@ -71,7 +74,8 @@ public record Inventory(
                 in.list(DiskWatermark::read),
                 in.list(DiskWatermark::read),
                 NodeList.read(in),
-                in.bool());
+                in.bool(),
+                in.hasMore() ? in.list(TokenInfo::read) : List.of());
     }
 
     public void write(WireWriter out) {
@@ -86,5 +90,6 @@ public record Inventory(
         out.list(stated, DiskWatermark::write);
         holdsEventsOf.write(out);
         out.bool(isDamaged);
+        out.list(revokedTokens, TokenInfo::write);
     }
 }

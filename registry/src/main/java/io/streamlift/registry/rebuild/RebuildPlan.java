@@ -1,5 +1,8 @@
 package io.streamlift.registry.rebuild;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.streamlift.protocol.access.TokenInfo;
 import static io.streamlift.protocol.Invariants.check;
 
 import io.streamlift.protocol.cluster.NodeInfo;
@@ -109,6 +112,24 @@ public final class RebuildPlan {
         return feed;
     }
 
+    /**
+     * The export's tokens, and those that any node knows to be revoked, so that no backup brings them back either. If the table has no
+     * room for all, the revoked ones that the export lacks are left out.
+     */
+    public List<TokenInfo> tokens() {
+        List<TokenInfo> exported = export == null ? List.of() : export.head().tokens();
+        List<TokenInfo> all = TokenInfo.withRevocations(
+                exported,
+                roster.sources().stream()
+                        .flatMap(each -> each.head().revokedTokens().stream())
+                        .toList());
+        Set<Long> exportedIds = exported.stream().map(TokenInfo::id).collect(Collectors.toSet());
+        return all.stream()
+                .sorted(Comparator.comparing(token -> !exportedIds.contains(token.id())))
+                .limit(TokenInfo.MAX_IN_CLUSTER)
+                .toList();
+    }
+
     public List<NodeInfo> nodes() {
         return roster.nodes().stream().map(RebuildStep.Node::info).toList();
     }
@@ -124,6 +145,7 @@ public final class RebuildPlan {
         if (export != null) {
             sendSettings(export.head(), sender);
         }
+        tokens().forEach(token -> sender.send(new RebuildStep.Token(token)));
         if (!givenUp().isEmpty()) {
             // A stream that only such a node knew would begin again at 0, and no subscriber may take it for the old
             // one.
@@ -158,7 +180,6 @@ public final class RebuildPlan {
         sender.send(new RebuildStep.Settings(head.defaultFactor(), head.graceMillis()));
         head.defaults().forEach(limits -> sender.send(new RebuildStep.Default(limits)));
         head.factors().forEach(factor -> sender.send(new RebuildStep.Factor(factor)));
-        head.tokens().forEach(token -> sender.send(new RebuildStep.Token(token)));
         head.restoredPrefixes().forEach(prefix -> sender.send(new RebuildStep.RestoredPrefix(prefix)));
     }
 

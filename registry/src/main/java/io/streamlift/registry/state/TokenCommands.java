@@ -15,8 +15,7 @@ import java.util.List;
 
 /** Making, limiting, listing and revoking tokens. One that is revoked or has expired stays listed until its room is needed. */
 final class TokenCommands {
-    /** Every node fetches the whole table after each change, and this keeps it within one frame. */
-    static final int MAX_TOKENS = 1_000;
+    static final int MAX_TOKENS = TokenInfo.MAX_IN_CLUSTER;
 
     /** Leaves later ids room within the 18 digits of a token's text. */
     private static final long MAX_RESTORED_ID = 1L << 48;

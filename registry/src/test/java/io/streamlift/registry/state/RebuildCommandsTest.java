@@ -225,7 +225,8 @@ class RebuildCommandsTest {
                 List.of(),
                 List.of(),
                 NodeList.EMPTY,
-                false);
+                false,
+                List.of());
         return new Listing<>("n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false)));
     }
 

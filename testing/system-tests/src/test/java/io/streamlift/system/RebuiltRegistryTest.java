@@ -1,5 +1,8 @@
 package io.streamlift.system;
 
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Token;
 import static io.streamlift.system.StreamContents.fill;
 import static io.streamlift.system.StreamContents.under;
 import static io.streamlift.system.TestCluster.eventually;
@@ -227,6 +230,38 @@ class RebuiltRegistryTest {
             assertThat(under(cluster, "s/")).isEqualTo(before);
             assertThat(cluster.blocking.append("gone", TestCluster.oneEvent()))
                     .isInstanceOf(AppendResult.Deleted.class);
+        }
+    }
+
+    @Test
+    void aTokenThatWasRevokedAfterTheLastSaveStaysRevokedAfterARebuildOrASalvage() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-revoked", 1, true);
+                TestCluster fresh = new TestCluster("salvaged-revoked", 1, true)) {
+            LocalCluster local = cluster.local;
+            LocalProcess node = local.nodes().getFirst();
+            cluster.appendToEach(List.of("s"));
+            Token leaked = cluster.client.admin().createToken("leaked", List.of(new Grant(Right.READ, ""))).join();
+            String read = "read s --token-file " + Files.writeString(dir.resolve("token"), leaked.text());
+            cluster.cli("registry export " + dir.resolve("export") + " --tls " + local.dir().resolve("certs/operator"))
+                    .succeeded();
+            cluster.cli("backup create " + dir.resolve("backup")).succeeded();
+            cluster.client.admin().revokeToken(leaked.id()).join();
+            eventually("the node has saved that", () -> Files.exists(node.dataDir().resolve("revoked-tokens")));
+            loseRegistry(local);
+            local.stop();
+
+            Cli.run("backup salvage " + dir.resolve("salvage") + " " + node.dataDir()).succeeded();
+            fresh.cli("backup restore " + dir.resolve("salvage")).succeeded();
+            fresh.cli("backup restore --settings-only " + dir.resolve("backup")).succeeded();
+            fresh.cli(read).failedSaying("revoked");
+
+            inventory(node).succeeded();
+            foundRegistry(local);
+            rebuild(local, List.of(node), " --export " + dir.resolve("export") + " --tls " + local.nodeCertificate())
+                    .succeeded();
+            local.start(local.nodes());
+            cluster.cli("read s").succeeded();
+            cluster.cli(read).failedSaying("revoked");
         }
     }
 

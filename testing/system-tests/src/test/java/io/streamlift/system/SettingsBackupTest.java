@@ -113,6 +113,18 @@ class SettingsBackupTest {
     }
 
     @Test
+    void aSettingThatWasSetToItsFirstValueStays() throws IOException {
+        try (TestCluster chosen = new TestCluster("settings-chosen", 2, true)) {
+            chosen.cli("settings --default-factor 1 --grace-seconds 60").succeeded();
+
+            assertThat(chosen.cli("backup restore --settings-only " + dir.resolve("all")).succeeded().err())
+                    .contains("Did NOT restore the grace period", "Did NOT restore the default factor of 2");
+
+            assertThat(chosen.status().defaultFactor()).isOne();
+        }
+    }
+
+    @Test
     void theBackupsOwnClusterIsGivenNone() {
         old.cli("backup restore --settings-only " + dir.resolve("all")).failedSaying("is of this very cluster");
     }

@@ -130,7 +130,7 @@ public final class SimRebuild {
             try (SetAsideDirectory files = SetAsideDirectory.open(
                     machine.disk().files(), machine.hardware.engine().geometry())) {
                 if (files.identity() != null) {
-                    InventoryReader reader = new InventoryReader(files);
+                    InventoryReader reader = new InventoryReader(files, List.of());
                     List<Inventory.Entry> entries = new ArrayList<>();
                     reader.forEach(entries::add);
                     all.put(machine, new Listing<>(machine.name(), reader.head(), entries));
