@@ -145,7 +145,7 @@ final class OfflineBackup {
                 .max(Comparator.comparingInt(StreamRecord::epoch))
                 .orElse(StreamRecord.NONE);
         record.nodes().stream().forEach(id -> highestListed.accumulateAndGet(id, Math::max));
-        SavedStream saved = SavedStream.of(found.stream, Math.max(1, record.factor()), record);
+        SavedStream saved = SavedStream.of(found.stream, factorOf(found, record), record);
         if (record.retention().deleted()) {
             return saved;
         }
@@ -165,6 +165,16 @@ final class OfflineBackup {
         return saved.withGoneIds(requireNonNull(goneIds.get()))
                 .withEvents(first, extents, SalvagedBirths.of(plan, timeOfDay.getAsLong()))
                 .withProblem(problemOf(found, record, plan));
+    }
+
+    /** Repair may have had yet to grow a recovered stream. */
+    private static int factorOf(Found found, StreamRecord record) {
+        return found.holders.stream()
+                .filter(node -> record.quorum().contains(node.id()))
+                .flatMap(node -> Stream.ofNullable(node.salvage().stateOf(found.stream)))
+                .filter(state -> state.record().quorum().equals(record.quorum()))
+                .mapToInt(ReplicaState::owedFactor)
+                .reduce(Math.max(1, record.factor()), Math::max);
     }
 
     private List<Extent> copy(

@@ -104,7 +104,7 @@ public final class InventoryReader {
     private Inventory.Entry salvaged(StreamName stream) {
         ReplicaState state = salvage.stateOf(stream);
         return state == null
-                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true)
+                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true, 0)
                 : entryOf(state);
     }
 
@@ -115,6 +115,7 @@ public final class InventoryReader {
                 record,
                 state.hasLeft() || record.lists(head.node()),
                 state.promised().joint() && state.promised().epoch() == record.epoch(),
-                false);
+                false,
+                state.owedFactor());
     }
 }

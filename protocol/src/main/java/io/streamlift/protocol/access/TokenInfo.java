@@ -1,10 +1,10 @@
 package io.streamlift.protocol.access;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What the cluster knows of a token, which is not enough to use it.
@@ -72,7 +72,8 @@ public record TokenInfo(
     public static List<TokenInfo> withRevocations(List<TokenInfo> saved, List<TokenInfo> revoked) {
         Map<Long, TokenInfo> byId = new TreeMap<>();
         saved.forEach(token -> byId.put(token.id, token));
-        revoked.forEach(token -> byId.merge(token.id, token, (own, _) -> own.digest.equals(token.digest) ? token : own));
+        revoked.forEach(
+                token -> byId.merge(token.id, token, (own, later) -> own.digest.equals(later.digest) ? later : own));
         return List.copyOf(byId.values());
     }
 

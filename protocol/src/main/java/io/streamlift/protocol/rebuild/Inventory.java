@@ -42,11 +42,23 @@ public record Inventory(
      * @param holdsCopy whether the node must be told if the stream has left it
      * @param promisedJoint whether it has promised a joint ballot in its record's epoch, as a promotion needs
      * @param damaged whether damage may hide a later record
+     * @param owedFactor the factor that repair had yet to give the stream back after a recovery, or 0
      */
     public record Entry(
-            StreamName stream, StreamRecord record, boolean holdsCopy, boolean promisedJoint, boolean damaged) {
+            StreamName stream,
+            StreamRecord record,
+            boolean holdsCopy,
+            boolean promisedJoint,
+            boolean damaged,
+            int owedFactor) {
         public static Entry read(WireReader in) {
-            return new Entry(StreamName.read(in), StreamRecord.read(in), in.bool(), in.bool(), in.bool());
+            StreamName stream = StreamName.read(in);
+            StreamRecord record = StreamRecord.read(in);
+            boolean holdsCopy = in.bool();
+            boolean promisedJoint = in.bool();
+            // Release 0.4.0 wrote only the lowest bit.
+            int last = in.u8();
+            return new Entry(stream, record, holdsCopy, promisedJoint, (last & 1) != 0, last >> 1);
         }
 
         public void write(WireWriter out) {
@@ -54,7 +66,7 @@ public record Inventory(
             record.write(out);
             out.bool(holdsCopy);
             out.bool(promisedJoint);
-            out.bool(damaged);
+            out.u8(owedFactor << 1 | (damaged ? 1 : 0));
         }
     }
 

@@ -145,7 +145,13 @@ final class RecordMerge {
 
     private RebuildStep.Stream rebuilt(
             StreamName stream, StreamRecord record, List<Held> copies, RegistryExport.@Nullable Entry exported) {
-        int owedFactor = exported != null && exported.record().quorum().equals(record.quorum()) ? exported.factor() : 0;
+        int owedFactor = exported != null && exported.record().quorum().equals(record.quorum())
+                ? exported.factor()
+                : copies.stream()
+                        .filter(copy -> record.quorum().contains(copy.node)
+                                && copy.entry.record().quorum().equals(record.quorum()))
+                        .mapToInt(copy -> copy.entry.owedFactor())
+                        .reduce(0, Math::max);
         NodeList leftOn = NodeList.EMPTY;
         for (Held copy : copies) {
             StreamRecord own = copy.entry.record();

@@ -1,5 +1,8 @@
 package io.streamlift.system;
 
+import io.streamlift.backup.format.SavedStream;
+import io.streamlift.backup.format.BackupDirectory;
+import java.util.ArrayList;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.Token;
@@ -262,6 +265,46 @@ class RebuiltRegistryTest {
             local.start(local.nodes());
             cluster.cli("read s").succeeded();
             cluster.cli(read).failedSaying("revoked");
+        }
+    }
+
+    @Test
+    void aRecoveredStreamThatRepairHadYetToGrowKeepsItsFactorThroughARebuildOrASalvage() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-owed", 3)) {
+            LocalCluster local = cluster.local;
+            List<LocalProcess> survivor = local.nodes().subList(0, 1);
+            cluster.appendToEach(List.of("s"));
+            cluster.wave("s", 3);
+            List<String> retired = new ArrayList<>();
+            for (LocalProcess node : local.nodes().subList(1, 3)) {
+                node.stop();
+                retired.add(Cli.run("node inventory " + inventoryOf(node) + " --json --data-dir " + node.dataDir())
+                        .json()
+                        .get("id")
+                        .asText());
+            }
+            for (LocalProcess node : local.nodes().subList(1, 3)) {
+                eventually(
+                        node.name() + " is retired",
+                        () -> cluster.cli("node retire " + node.name() + " --force --accept-data-loss").exitCode() == 0);
+            }
+            cluster.cli("stream recover s --accept-data-loss").succeeded();
+            local.stop();
+
+            Cli.run("backup salvage " + dir.resolve("salvage") + " " + survivor.getFirst().dataDir());
+            try (BackupDirectory backup = new BackupDirectory(dir.resolve("salvage"))) {
+                assertThat(backup.finished(null, 0, _ -> {}).getFirst().segments(_ -> {}).next())
+                        .extracting(SavedStream::factor)
+                        .containsExactly(3);
+            }
+
+            inventory(survivor.getFirst()).succeeded();
+            loseRegistry(local);
+            foundRegistry(local);
+            rebuild(local, survivor, " --accept-data-loss --without " + String.join(",", retired));
+            local.start(survivor);
+            cluster.reconnect();
+            assertThat(cluster.status().degraded()).isOne();
         }
     }
 
