@@ -1,11 +1,11 @@
 package io.streamlift.cli.backup;
 
-import io.streamlift.cli.session.Revocations;
 import io.streamlift.backup.format.BackupDirectory;
 import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.Source;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Revocations;
 import io.streamlift.cli.stream.OldDirectory;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;

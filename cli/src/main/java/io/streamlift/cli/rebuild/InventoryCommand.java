@@ -1,7 +1,7 @@
 package io.streamlift.cli.rebuild;
 
-import io.streamlift.cli.session.Revocations;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Revocations;
 import io.streamlift.node.recovery.InventoryReader;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.storage.DamagedException;

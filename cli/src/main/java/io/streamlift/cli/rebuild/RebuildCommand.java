@@ -1,10 +1,10 @@
 package io.streamlift.cli.rebuild;
 
-import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.cli.session.Exit;
 import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.RegistrySession;
 import io.streamlift.cli.session.Target;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.rebuild.Inventory;
 import io.streamlift.protocol.rebuild.RegistryExport;
@@ -223,8 +223,8 @@ public final class RebuildCommand implements Callable<Integer> {
                         : ", apart from those under the prefixes that `streamlift settings` lists."));
         tokens.stream()
                 .filter(token -> !token.revoked() && !token.hasExpiredAt(System.currentTimeMillis()))
-                .forEach(token -> sentences.add(
-                        "Token " + token.id() + " (" + token.name() + ") works, since no node has saved a revocation of it."));
+                .forEach(token -> sentences.add("Token " + token.id() + " (" + token.name()
+                        + ") works, since no node has saved a revocation of it."));
         export.restoredPrefixes()
                 .forEach(prefix -> sentences.add("The restore under '" + prefix
                         + "' awaits `streamlift stream confirm-reset --all`, even if you have run that since."));

@@ -1,6 +1,5 @@
 package io.streamlift.gateway.access;
 
-import io.streamlift.protocol.access.TokenInfo;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
@@ -8,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;

@@ -1,6 +1,5 @@
 package io.streamlift.gateway.access;
 
-import java.util.function.Consumer;
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.access.TokenInfo;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

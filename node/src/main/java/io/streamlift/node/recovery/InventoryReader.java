@@ -1,7 +1,7 @@
 package io.streamlift.node.recovery;
 
-import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.rebuild.Inventory;
@@ -58,7 +58,7 @@ public final class InventoryReader {
                         .distinct()
                         .toArray()),
                 durableEnd.isEmpty() || !files.hasAllTables(),
- revokedTokens);
+                revokedTokens);
     }
 
     public Inventory head() {

@@ -1,10 +1,8 @@
 package io.streamlift.registry.rebuild;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.streamlift.protocol.access.TokenInfo;
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -15,9 +13,11 @@ import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -1,17 +1,13 @@
 package io.streamlift.system;
 
-import io.streamlift.backup.format.SavedStream;
-import io.streamlift.backup.format.BackupDirectory;
-import java.util.ArrayList;
-import io.streamlift.protocol.access.Right;
-import io.streamlift.protocol.access.Grant;
-import io.streamlift.protocol.access.Token;
 import static io.streamlift.system.StreamContents.fill;
 import static io.streamlift.system.StreamContents.under;
 import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.backup.format.BackupDirectory;
+import io.streamlift.backup.format.SavedStream;
 import io.streamlift.cli.session.Exit;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Checkpoint;
@@ -21,11 +17,15 @@ import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -195,11 +195,11 @@ class RebuiltRegistryTest {
 
     @Test
     void aDirectoryThatTurnsUpLateBringsItsDeletionsAndLimits() throws Exception {
-        try (TestCluster cluster = new TestCluster("rebuilt-late", 2)) {
+        try (TestCluster cluster = new TestCluster("rebuilt-late", 1)) {
             LocalCluster local = cluster.local;
-            LocalProcess late = local.nodes().getLast();
+            LocalProcess late = local.nodes().getFirst();
             List.of("s/truncated", "s/lifted", "gone").forEach(stream -> fill(cluster, stream, 3, 10));
-            cluster.wave("", 1, late.name());
+            local.addNodes(1);
             cluster.client.retention("s/lifted").limit(0, 3).join();
             cluster.cli("registry export " + dir.resolve("export")).succeeded();
             cluster.cli("stream truncate s/truncated --before 2").succeeded();
@@ -210,7 +210,7 @@ class RebuiltRegistryTest {
             local.stop();
             loseRegistry(local);
             foundRegistry(local);
-            List<LocalProcess> others = local.nodes().subList(0, 1);
+            List<LocalProcess> others = local.nodes().subList(1, 2);
             inventory(others.getFirst()).succeeded();
             int id = Cli.run("node inventory " + inventoryOf(late) + " --json --data-dir " + late.dataDir())
                     .json()
@@ -243,17 +243,23 @@ class RebuiltRegistryTest {
             LocalCluster local = cluster.local;
             LocalProcess node = local.nodes().getFirst();
             cluster.appendToEach(List.of("s"));
-            Token leaked = cluster.client.admin().createToken("leaked", List.of(new Grant(Right.READ, ""))).join();
+            Token leaked = cluster.client
+                    .admin()
+                    .createToken("leaked", List.of(new Grant(Right.READ, "")))
+                    .join();
             String read = "read s --token-file " + Files.writeString(dir.resolve("token"), leaked.text());
-            cluster.cli("registry export " + dir.resolve("export") + " --tls " + local.dir().resolve("certs/operator"))
+            cluster.cli("registry export " + dir.resolve("export") + " --tls "
+                            + local.dir().resolve("certs/operator"))
                     .succeeded();
             cluster.cli("backup create " + dir.resolve("backup")).succeeded();
             cluster.client.admin().revokeToken(leaked.id()).join();
-            eventually("the node has saved that", () -> Files.exists(node.dataDir().resolve("revoked-tokens")));
+            eventually(
+                    "the node has saved that", () -> Files.exists(node.dataDir().resolve("revoked-tokens")));
             loseRegistry(local);
             local.stop();
 
-            Cli.run("backup salvage " + dir.resolve("salvage") + " " + node.dataDir()).succeeded();
+            Cli.run("backup salvage " + dir.resolve("salvage") + " " + node.dataDir())
+                    .succeeded();
             fresh.cli("backup restore " + dir.resolve("salvage")).succeeded();
             fresh.cli("backup restore --settings-only " + dir.resolve("backup")).succeeded();
             fresh.cli(read).failedSaying("revoked");
@@ -281,19 +287,25 @@ class RebuiltRegistryTest {
                 retired.add(Cli.run("node inventory " + inventoryOf(node) + " --json --data-dir " + node.dataDir())
                         .json()
                         .get("id")
-                        .asText());
+                        .asString());
             }
             for (LocalProcess node : local.nodes().subList(1, 3)) {
                 eventually(
                         node.name() + " is retired",
-                        () -> cluster.cli("node retire " + node.name() + " --force --accept-data-loss").exitCode() == 0);
+                        () -> cluster.cli("node retire " + node.name() + " --force --accept-data-loss")
+                                        .exitCode()
+                                == 0);
             }
             cluster.cli("stream recover s --accept-data-loss").succeeded();
             local.stop();
 
-            Cli.run("backup salvage " + dir.resolve("salvage") + " " + survivor.getFirst().dataDir());
+            Cli.run("backup salvage " + dir.resolve("salvage") + " "
+                    + survivor.getFirst().dataDir());
             try (BackupDirectory backup = new BackupDirectory(dir.resolve("salvage"))) {
-                assertThat(backup.finished(null, 0, _ -> {}).getFirst().segments(_ -> {}).next())
+                assertThat(backup.finished(null, 0, _ -> {})
+                                .getFirst()
+                                .segments(_ -> {})
+                                .next())
                         .extracting(SavedStream::factor)
                         .containsExactly(3);
             }

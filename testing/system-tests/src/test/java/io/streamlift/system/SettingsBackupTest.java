@@ -117,7 +117,9 @@ class SettingsBackupTest {
         try (TestCluster chosen = new TestCluster("settings-chosen", 2, true)) {
             chosen.cli("settings --default-factor 1 --grace-seconds 60").succeeded();
 
-            assertThat(chosen.cli("backup restore --settings-only " + dir.resolve("all")).succeeded().err())
+            assertThat(chosen.cli("backup restore --settings-only " + dir.resolve("all"))
+                            .succeeded()
+                            .err())
                     .contains("Did NOT restore the grace period", "Did NOT restore the default factor of 2");
 
             assertThat(chosen.status().defaultFactor()).isOne();

@@ -149,7 +149,8 @@ class StreamModesTest {
 
     private static void recoverAll(TestCluster cluster) throws Exception {
         Path setAside = loseDisk(cluster);
-        cluster.cli("stream recover --all --accept-data-loss --allow-empty --on-count show --on-age show --from-dir " + setAside)
+        cluster.cli("stream recover --all --accept-data-loss --allow-empty --on-count show --on-age show --from-dir "
+                        + setAside)
                 .succeeded();
     }
 
