@@ -179,7 +179,7 @@ public final class Restore {
 
     /** Meanwhile no subscription creates a stream under the prefix, which would have the wrong factor and tell its subscriber "lost". */
     private void markUnderWay(String prefix, boolean isUnderWay) {
-        await(client.admin().send(new AdminRequest.MarkRestoring(prefix, isUnderWay), RegistryReply.Done.class));
+        await(client.admin().send(new AdminRequest.MarkSalvage(prefix, isUnderWay), RegistryReply.Done.class));
     }
 
     /** The record of a stream that was recovered by force has no room for the ids of gone events. */

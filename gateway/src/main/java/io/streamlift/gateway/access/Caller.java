@@ -202,7 +202,7 @@ public final class Caller {
             case AdminRequest.CreateStreams(var streams) ->
                 streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
             case AdminRequest.MarkRestored(String prefix) -> require(Right.ADMIN, prefix);
-            case AdminRequest.MarkRestoring mark -> require(Right.ADMIN, mark.prefix());
+            case AdminRequest.MarkSalvage mark -> require(Right.ADMIN, mark.prefix());
             case AdminRequest.RecordRestore restore ->
                 require(Right.ADMIN, restore.stream().toString());
             case AdminRequest.FindMetadata(var streams) ->

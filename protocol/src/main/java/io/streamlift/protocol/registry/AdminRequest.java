@@ -66,7 +66,7 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || change instanceof Recover
                 || change instanceof ConfirmReset
                 || change instanceof MarkRestored
-                || change instanceof MarkRestoring
+                || change instanceof MarkSalvage
                 || change instanceof UnmarkRestored
                 || (change instanceof Rebuild rebuild && rebuild.step() instanceof RebuildStep.Open);
     }
@@ -390,11 +390,11 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /**
      * Says whether another cluster's streams are being restored under the prefix. While they are, a stream that an append creates there
-     * starts {@link ForcedRecovery#UNSAVED}, since the backup may have it. From the fifth cluster version on, no tail creates one. Answered {@code Done}.
+     * starts {@link ForcedRecovery#UNSAVED}, since the backup may have it. From the fifth cluster version on, no tail creates one. Release 0.4.0 sent it only for a salvage. Answered {@code Done}.
      */
-    record MarkRestoring(String prefix, boolean isUnderWay) implements AdminRequest {}
+    record MarkSalvage(String prefix, boolean isUnderWay) implements AdminRequest {}
 
-    /** Ends every {@link MarkRestored} and {@link MarkRestoring}. Answered {@code Done}. */
+    /** Ends every {@link MarkRestored} and {@link MarkSalvage}. Answered {@code Done}. */
     record UnmarkRestored() implements AdminRequest {}
 
     /**

@@ -85,8 +85,8 @@ final class RecoveryCodec {
         codec.add(187, AdminRequest.UnmarkRestored.class, in -> new AdminRequest.UnmarkRestored(), (unmark, out) -> {});
         codec.add(
                 189,
-                AdminRequest.MarkRestoring.class,
-                in -> new AdminRequest.MarkRestoring(in.string(), in.bool()),
+                AdminRequest.MarkSalvage.class,
+                in -> new AdminRequest.MarkSalvage(in.string(), in.bool()),
                 (mark, out) -> {
                     out.string(mark.prefix());
                     out.bool(mark.isUnderWay());

@@ -133,7 +133,7 @@ public final class RequestLimits {
             checkPrefix(set.wanted().prefix());
         } else if (request instanceof AdminRequest.MarkRestored mark) {
             checkPrefix(mark.prefix());
-        } else if (request instanceof AdminRequest.MarkRestoring mark) {
+        } else if (request instanceof AdminRequest.MarkSalvage mark) {
             checkPrefix(mark.prefix());
         } else if (request instanceof AdminRequest.CreateStreams create) {
             atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");

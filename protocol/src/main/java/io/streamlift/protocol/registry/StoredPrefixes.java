@@ -47,7 +47,7 @@ public final class StoredPrefixes {
             return List.of(report.backup().prefix());
         } else if (request instanceof AdminRequest.MarkRestored mark) {
             return List.of(mark.prefix());
-        } else if (request instanceof AdminRequest.MarkRestoring mark && mark.isUnderWay()) {
+        } else if (request instanceof AdminRequest.MarkSalvage mark && mark.isUnderWay()) {
             return List.of(mark.prefix());
         } else if (request instanceof AdminRequest.CreateToken create) {
             return prefixesOf(create.grants());

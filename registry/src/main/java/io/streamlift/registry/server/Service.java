@@ -147,7 +147,7 @@ final class Service {
             case AdminRequest.SetMaintenance _ -> "a node can be put into maintenance";
             case AdminRequest.RestoreToken _ -> "tokens can be restored";
             case AdminRequest.LimitToken _ -> "tokens can be limited";
-            case AdminRequest.MarkRestoring _ -> "a running restore can be marked";
+            case AdminRequest.MarkSalvage _ -> "a running restore can be marked";
             case AdminRequest.CreateStreams(var streams)
             when streams.stream().anyMatch(each -> each.recovery().isStandby()) -> "a cluster can be a standby";
             default -> null;

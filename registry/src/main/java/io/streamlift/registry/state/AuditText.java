@@ -37,7 +37,7 @@ record AuditText(String action, String detail) {
                 new AuditText("stream.confirm-reset", "'" + confirm.stream() + "'");
             case AdminRequest.UnmarkRestored _ -> new AuditText("stream.confirm-reset", "every restored prefix");
             case AdminRequest.MarkRestored(String prefix) -> new AuditText("backup.restore", under(prefix));
-            case AdminRequest.MarkRestoring(String prefix, boolean isUnderWay) ->
+            case AdminRequest.MarkSalvage(String prefix, boolean isUnderWay) ->
                 new AuditText("backup.restore", (isUnderWay ? "began" : "ended") + " a restore of " + under(prefix));
             case AdminRequest.Rebuild _ -> new AuditText("registry.rebuild", "from the nodes' inventories");
             default -> throw new IllegalArgumentException("the trail does not record " + change);

@@ -91,7 +91,7 @@ record AuditTrail(Tables tables) {
     private static Section sectionOf(AdminRequest change, long delegate) {
         return switch (change) {
             case AdminRequest.Recover _, AdminRequest.ConfirmReset _ -> Section.RECOVERIES;
-            case AdminRequest.MarkRestored _, AdminRequest.MarkRestoring _ -> Section.PREFIXES;
+            case AdminRequest.MarkRestored _, AdminRequest.MarkSalvage _ -> Section.PREFIXES;
             default -> delegate == 0 ? Section.CLUSTER : Section.PREFIXES;
         };
     }

@@ -244,7 +244,7 @@ final class RecoveryCommands {
         return new RegistryReply.Done("");
     }
 
-    RegistryReply markRestoring(AdminRequest.MarkRestoring mark) {
+    RegistryReply markRestoring(AdminRequest.MarkSalvage mark) {
         if (mark.isUnderWay()) {
             require(tables.restoringPrefixes.add(mark.prefix()), "too many restores have not ended");
         } else {

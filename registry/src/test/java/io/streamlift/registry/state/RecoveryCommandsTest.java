@@ -242,11 +242,11 @@ class RecoveryCommandsTest {
     @Test
     void aSalvageGivesACutOnlyToWhatApplicationsCreateWhileItIsRestored() {
         scene.ask(new AdminRequest.MarkRestored("a/backup/"));
-        scene.ask(new AdminRequest.MarkRestoring("a/", true));
+        scene.ask(new AdminRequest.MarkSalvage("a/", true));
         List.of("a/during", "b").forEach(name -> scene.create(1, name));
         scene.ask(new AdminRequest.CreateStreams(
                 List.of(new NewStream(StreamName.of("a/saved"), 1, Retention.EVERYTHING))));
-        scene.ask(new AdminRequest.MarkRestoring("a/", false));
+        scene.ask(new AdminRequest.MarkSalvage("a/", false));
         List.of("a/after", "a/backup/after").forEach(name -> scene.create(1, name));
 
         assertThat(List.of("a/after", "a/backup/after", "a/during", "a/saved", "b"))

@@ -28,7 +28,7 @@ class TenantsTest {
                 new AdminRequest.StartWave(scene.token(), wave(IMPOSSIBLE, 3)),
                 new AdminRequest.SetFactorDefault(new FactorDefault(IMPOSSIBLE, 3, TOKEN)),
                 new AdminRequest.MarkRestored(IMPOSSIBLE),
-                new AdminRequest.MarkRestoring(IMPOSSIBLE, true))) {
+                new AdminRequest.MarkSalvage(IMPOSSIBLE, true))) {
             assertThat(RequestLimits.problemWith(request)).contains("control characters");
             assertThat(scene.rejection(request)).contains("control characters");
         }
