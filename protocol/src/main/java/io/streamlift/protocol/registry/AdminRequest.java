@@ -462,6 +462,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code ChosenSettings}. Needs the fifth cluster version. */
     record GetChosenSettings() implements AdminRequest {}
 
+    /** Answered {@code Vouches}. Needs the fifth cluster version. */
+    record CountVouches() implements AdminRequest {}
+
     /** Whether its answer is a whole table, which can be a hundred thousand times as large as the request. */
     default boolean listsTable() {
         return this instanceof Status

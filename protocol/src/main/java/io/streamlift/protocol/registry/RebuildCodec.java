@@ -28,6 +28,7 @@ final class RebuildCodec {
         codec.add(113, AdminRequest.GetLineage.class, in -> new AdminRequest.GetLineage(), (get, out) -> {});
         codec.add(
                 22, AdminRequest.GetChosenSettings.class, in -> new AdminRequest.GetChosenSettings(), (get, out) -> {});
+        codec.add(72, AdminRequest.CountVouches.class, in -> new AdminRequest.CountVouches(), (count, out) -> {});
     }
 
     static void addRepliesTo(Union<RegistryReply> codec) {
@@ -39,6 +40,11 @@ final class RebuildCodec {
                     out.bool(chosen.defaultFactor());
                     out.bool(chosen.gracePeriod());
                 });
+        codec.add(
+                72,
+                RegistryReply.Vouches.class,
+                in -> new RegistryReply.Vouches(in.varlong()),
+                (vouches, out) -> out.varint(vouches.count()));
         codec.add(
                 113,
                 RegistryReply.Lineage.class,
