@@ -24,4 +24,4 @@ Letting `taking` lower the cut of a recovery was the other way. It leaves no roo
 
 ## Tests
 
-`StreamModesTest` takes each mode through a backup, a check, a restore, an export, a salvage, a recovery and a promotion.
+`StreamModesTest` takes each mode through a backup, a check, a restore, an export, a salvage, a recovery, a mirror and a promotion.

@@ -86,6 +86,30 @@ class StreamModesTest {
         }
     }
 
+    /** The standby of a standby is among these. */
+    @ParameterizedTest
+    @EnumSource
+    void aMirrorCallsAStandbyCurrentOnlyOnceItsSourcesStreamIsWhole(Mode mode) throws Exception {
+        try (TestCluster source = clusterWith(mode);
+                TestCluster standby = new TestCluster("modes-standby", 1)) {
+            Process mirror = startMirror(source, standby);
+            try {
+                if (mode == Mode.RESTORING) {
+                    eventually("the stream is named", () -> standby.cli("mirror status").out().contains(UNFINISHED));
+                    assertThat(standby.cli("mirror status").exitCode()).isNotZero();
+                    source.cli("backup restore " + dir.resolve("whole")).succeeded();
+                }
+                awaitCurrent(standby);
+            } finally {
+                mirror.destroyForcibly().waitFor();
+            }
+
+            assertShut(standby);
+            standby.cli("mirror promote").succeeded();
+            assertWholeAndOpen(standby);
+        }
+    }
+
     @Test
     void aStreamThatWasRecoveredEmptyTakesNoAppendWhileItsOwnBackupFillsIt() throws Exception {
         try (TestCluster cluster = clusterWith(Mode.OPEN)) {
@@ -133,18 +157,24 @@ class StreamModesTest {
     }
 
     private static void mirror(TestCluster source, TestCluster standby) throws Exception {
-        source.cli("feed enable --partitions 1").succeeded();
-        String line = "mirror run --from-dir " + source.local.dir() + " --to-dir " + standby.local.dir();
-        Process mirror = Cli.java("io.streamlift.cli.Main", line.split(" ", -1))
-                .inheritIO()
-                .start();
+        Process mirror = startMirror(source, standby);
         try {
-            eventually(
-                    "the standby is current",
-                    () -> standby.cli("mirror status").exitCode() == 0 && endOf(standby, STREAM) == EVENTS);
+            awaitCurrent(standby);
         } finally {
             mirror.destroyForcibly().waitFor();
         }
+    }
+
+    private static Process startMirror(TestCluster source, TestCluster standby) throws IOException {
+        source.cli("feed enable --partitions 1").succeeded();
+        String line = "mirror run --from-dir " + source.local.dir() + " --to-dir " + standby.local.dir();
+        return Cli.java("io.streamlift.cli.Main", line.split(" ", -1)).inheritIO().start();
+    }
+
+    private static void awaitCurrent(TestCluster standby) throws InterruptedException {
+        eventually(
+                "the standby is current",
+                () -> standby.cli("mirror status").exitCode() == 0 && endOf(standby, STREAM) == EVENTS);
     }
 
     private static void recoverAll(TestCluster cluster) throws Exception {
