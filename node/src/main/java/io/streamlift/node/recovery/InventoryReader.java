@@ -104,7 +104,7 @@ public final class InventoryReader {
     private Inventory.Entry salvaged(StreamName stream) {
         ReplicaState state = salvage.stateOf(stream);
         return state == null
-                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true, 0)
+                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true, false, 0)
                 : entryOf(state);
     }
 
@@ -116,6 +116,7 @@ public final class InventoryReader {
                 state.hasLeft() || record.lists(head.node()),
                 state.promised().joint() && state.promised().epoch() == record.epoch(),
                 false,
+                state.waitsFor().contains(head.node()),
                 state.owedFactor());
     }
 }

@@ -42,6 +42,7 @@ public record Inventory(
      * @param holdsCopy whether the node must be told if the stream has left it
      * @param promisedJoint whether it has promised a joint ballot in its record's epoch, as a promotion needs
      * @param damaged whether damage may hide a later record
+     * @param awaitsStayers whether it has stayed in an exclusion, and counts only beside all others that did
      * @param owedFactor the factor that repair had yet to give the stream back after a recovery, or 0
      */
     public record Entry(
@@ -50,21 +51,24 @@ public record Inventory(
             boolean holdsCopy,
             boolean promisedJoint,
             boolean damaged,
-            int owedFactor) {
+            boolean awaitsStayers, int owedFactor) {
+        /** Stands for {@link #holdsCopy}, which such a replica does, so that the fourth release can read the entry. */
+        private static final int AWAITS_STAYERS = 2;
+
         public static Entry read(WireReader in) {
             StreamName stream = StreamName.read(in);
             StreamRecord record = StreamRecord.read(in);
-            boolean holdsCopy = in.bool();
+            int copy = in.u8();
             boolean promisedJoint = in.bool();
-            // Release 0.4.0 wrote only the lowest bit.
+            // The fourth release wrote only the lowest bit.
             int last = in.u8();
-            return new Entry(stream, record, holdsCopy, promisedJoint, (last & 1) != 0, last >> 1);
+            return new Entry(stream, record, copy != 0, promisedJoint, (last & 1) != 0, copy == AWAITS_STAYERS, last >> 1);
         }
 
         public void write(WireWriter out) {
             stream.write(out);
             record.write(out);
-            out.bool(holdsCopy);
+            out.u8(awaitsStayers ? AWAITS_STAYERS : holdsCopy ? 1 : 0);
             out.bool(promisedJoint);
             out.u8(owedFactor << 1 | (damaged ? 1 : 0));
         }

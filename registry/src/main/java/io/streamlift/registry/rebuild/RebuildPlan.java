@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -95,7 +96,7 @@ public final class RebuildPlan {
         return streams;
     }
 
-    /** How many streams will be lost, apart from those that are deleted for good. */
+    /** How many streams will need a recovery, apart from those that are deleted for good. */
     public long lost() {
         return lost;
     }
@@ -162,7 +163,9 @@ public final class RebuildPlan {
         streams++;
         roster.noteListed(record.nodes().stream().max().orElseThrow());
         awaitingReset += record.recovery().awaitsReset() ? 1 : 0;
-        if (Quorums.isLost(record.quorum(), id -> !roster.goesOn(id))
+        IntPredicate gone = id -> !roster.goesOn(id);
+        if ((Quorums.isLost(record.quorum(), gone)
+                        || !stream.strandedWithout(gone).isEmpty())
                 && !record.retention().deleted()
                 && ++lost <= MAX_NAMED) {
             firstLost.add(stream.name());
