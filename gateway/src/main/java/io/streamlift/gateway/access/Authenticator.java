@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -60,6 +61,11 @@ public final class Authenticator {
         tokens = new KnownTokens(registry);
         errands = new AdminProxy(registry);
         audit = new AuditQueue(registry);
+    }
+
+    /** The listener is given each newer table of tokens, with those that are revoked. It must not block. */
+    public void onNewTokens(Consumer<List<TokenInfo>> listener) {
+        tokens.onNewTable(listener);
     }
 
     /** The gate of a node that is not secured. */

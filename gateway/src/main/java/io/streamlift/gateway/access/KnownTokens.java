@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,8 @@ final class KnownTokens {
 
     private volatile long renewedMillis = TokenLease.NEVER;
 
+    private Consumer<List<TokenInfo>> tableListener = _ -> {};
+
     /** Whether the callers have been told that the lease has ended. */
     private boolean suspended;
 
@@ -114,6 +117,10 @@ final class KnownTokens {
     /** The lease's clock: monotonic, but counting the time for which the machine seems to have been suspended. */
     long nowMillis() {
         return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong()) + skippedMillis;
+    }
+
+    synchronized void onNewTable(Consumer<List<TokenInfo>> listener) {
+        tableListener = listener;
     }
 
     long version() {
@@ -358,6 +365,7 @@ final class KnownTokens {
     private void adopt(RegistryReply.Tokens newer) {
         if (newer.version() > table.version()) {
             install(newer.version(), newer.tokens());
+            tableListener.accept(newer.tokens());
         }
     }
 

@@ -34,6 +34,8 @@ public final class DiskStorage implements AutoCloseable {
 
     /** Likewise. It holds what the node has yet to report to the audit trail. */
     public static final String AUDIT_NOTES = "audit-notes";
+    /** The file in the data directory that has the tokens which the node knows to be revoked. */
+    public static final String REVOKED_TOKENS = "revoked-tokens";
 
     /** The folder of the events that streams went on without after a vouch. Storage leaves it alone. */
     public static final String SAVED_COPIES = "saved-copies";

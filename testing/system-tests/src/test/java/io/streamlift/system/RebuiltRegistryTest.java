@@ -6,6 +6,8 @@ import static io.streamlift.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.backup.format.BackupDirectory;
+import io.streamlift.backup.format.SavedStream;
 import io.streamlift.cli.session.Exit;
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.Checkpoint;
@@ -15,11 +17,15 @@ import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.local.LocalCluster;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.access.Token;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.registry.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -184,6 +190,159 @@ class RebuiltRegistryTest {
             assertThat(cluster.readAll("alone")).hasSize(3);
             assertThat(cluster.blocking.describe("new").record().recovery().awaitsReset())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void aDirectoryThatTurnsUpLateBringsItsDeletionsAndLimits() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-late", 1)) {
+            LocalCluster local = cluster.local;
+            LocalProcess late = local.nodes().getFirst();
+            List.of("s/truncated", "s/lifted", "gone").forEach(stream -> fill(cluster, stream, 3, 10));
+            local.addNodes(1);
+            cluster.client.retention("s/lifted").limit(0, 3).join();
+            cluster.cli("registry export " + dir.resolve("export")).succeeded();
+            cluster.cli("stream truncate s/truncated --before 2").succeeded();
+            cluster.client.retention("s/lifted").limit(0, 0).join();
+            fill(cluster, "s/lifted", 3, 10);
+            cluster.client.retention("gone").deleteForGood().join();
+            Map<String, List<String>> before = under(cluster, "s/");
+            local.stop();
+            loseRegistry(local);
+            foundRegistry(local);
+            List<LocalProcess> others = local.nodes().subList(1, 2);
+            inventory(others.getFirst()).succeeded();
+            int id = Cli.run("node inventory " + inventoryOf(late) + " --json --data-dir " + late.dataDir())
+                    .json()
+                    .get("id")
+                    .asInt();
+            assertThat(rebuild(
+                                    local,
+                                    others,
+                                    " --export " + dir.resolve("export") + " --accept-data-loss --without " + id)
+                            .exitCode())
+                    .isEqualTo(Exit.INCOMPLETE);
+            local.start(others);
+            cluster.reconnect();
+
+            Cli recovered = cluster.cli("stream recover --all --accept-data-loss --on-count show --from-dir "
+                            + late.dataDir().resolve("node"))
+                    .succeeded();
+
+            assertThat(recovered.out()).doesNotContain("is older");
+            assertThat(under(cluster, "s/")).isEqualTo(before);
+            assertThat(cluster.blocking.append("gone", TestCluster.oneEvent()))
+                    .isInstanceOf(AppendResult.Deleted.class);
+        }
+    }
+
+    @Test
+    void aTokenThatWasRevokedAfterTheLastSaveStaysRevokedAfterARebuildOrASalvage() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-revoked", 1, true);
+                TestCluster fresh = new TestCluster("salvaged-revoked", 1, true)) {
+            LocalCluster local = cluster.local;
+            LocalProcess node = local.nodes().getFirst();
+            cluster.appendToEach(List.of("s"));
+            Token leaked = cluster.client
+                    .admin()
+                    .createToken("leaked", List.of(new Grant(Right.READ, "")))
+                    .join();
+            String read = "read s --token-file " + Files.writeString(dir.resolve("token"), leaked.text());
+            cluster.cli("registry export " + dir.resolve("export") + " --tls "
+                            + local.dir().resolve("certs/operator"))
+                    .succeeded();
+            cluster.cli("backup create " + dir.resolve("backup")).succeeded();
+            cluster.client.admin().revokeToken(leaked.id()).join();
+            eventually(
+                    "the node has saved that", () -> Files.exists(node.dataDir().resolve("revoked-tokens")));
+            loseRegistry(local);
+            local.stop();
+
+            Cli.run("backup salvage " + dir.resolve("salvage") + " " + node.dataDir())
+                    .succeeded();
+            fresh.cli("backup restore " + dir.resolve("salvage")).succeeded();
+            fresh.cli("backup restore --settings-only " + dir.resolve("backup")).succeeded();
+            fresh.cli(read).failedSaying("revoked");
+
+            inventory(node).succeeded();
+            foundRegistry(local);
+            rebuild(local, List.of(node), " --export " + dir.resolve("export") + " --tls " + local.nodeCertificate())
+                    .succeeded();
+            local.start(local.nodes());
+            cluster.cli("read s").succeeded();
+            cluster.cli(read).failedSaying("revoked");
+        }
+    }
+
+    @Test
+    void aRecoveredStreamThatRepairHadYetToGrowKeepsItsFactorThroughARebuildOrASalvage() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-owed", 3)) {
+            LocalCluster local = cluster.local;
+            List<LocalProcess> survivor = local.nodes().subList(0, 1);
+            cluster.appendToEach(List.of("s"));
+            cluster.wave("s", 3);
+            List<String> retired = new ArrayList<>();
+            for (LocalProcess node : local.nodes().subList(1, 3)) {
+                node.stop();
+                retired.add(Cli.run("node inventory " + inventoryOf(node) + " --json --data-dir " + node.dataDir())
+                        .json()
+                        .get("id")
+                        .asString());
+            }
+            for (LocalProcess node : local.nodes().subList(1, 3)) {
+                eventually(
+                        node.name() + " is retired",
+                        () -> cluster.cli("node retire " + node.name() + " --force --accept-data-loss")
+                                        .exitCode()
+                                == 0);
+            }
+            cluster.cli("stream recover s --accept-data-loss").succeeded();
+            local.stop();
+
+            Cli.run("backup salvage " + dir.resolve("salvage") + " "
+                    + survivor.getFirst().dataDir());
+            try (BackupDirectory backup = new BackupDirectory(dir.resolve("salvage"))) {
+                assertThat(backup.finished(null, 0, _ -> {})
+                                .getFirst()
+                                .segments(_ -> {})
+                                .next())
+                        .extracting(SavedStream::factor)
+                        .containsExactly(3);
+            }
+
+            inventory(survivor.getFirst()).succeeded();
+            loseRegistry(local);
+            foundRegistry(local);
+            rebuild(local, survivor, " --accept-data-loss --without " + String.join(",", retired));
+            local.start(survivor);
+            cluster.reconnect();
+            assertThat(cluster.status().degraded()).isOne();
+        }
+    }
+
+    @Test
+    void aDirectoryWhoseTableIsCutShortOrMissingIsRefusedAsDamaged() throws Exception {
+        try (TestCluster cluster = new TestCluster("rebuilt-damaged", 1)) {
+            LocalProcess node = cluster.local.nodes().getFirst();
+            fill(cluster, "s", 30, 50_000);
+            node.stop();
+            node.start();
+            cluster.local.stop();
+            inventory(node).succeeded();
+            rebuild(cluster.local, List.of(node), " --dry-run").succeeded();
+            Path table;
+            try (var files = Files.list(node.dataDir().resolve("node"))) {
+                table = files.filter(file -> file.getFileName().toString().startsWith("history-"))
+                        .findAny()
+                        .orElseThrow();
+            }
+
+            Files.write(table, Arrays.copyOf(Files.readAllBytes(table), 1_000));
+            inventory(node).succeeded();
+            rebuild(cluster.local, List.of(node), " --dry-run").failedSaying("is damaged");
+            Files.delete(table);
+            inventory(node).succeeded();
+            rebuild(cluster.local, List.of(node), " --dry-run").failedSaying("is damaged");
         }
     }
 
