@@ -132,6 +132,10 @@ public final class Restore {
         boolean isMarked = isFinal && !isRenaming();
         if (isMarked) {
             markUnderWay(options.prefix, true);
+        } else if (markedPrefix == null && clusterVersion >= ClusterVersion.FIFTH) {
+            // A mark gives the audit trail its entry, and this restore has none.
+            await(client.admin()
+                    .send(new AdminRequest.NoteRestore(options.prefix, options.newPrefix), RegistryReply.Done.class));
         }
         long clockErrorMillis = generation
                 .soundManifest()

@@ -204,6 +204,14 @@ public final class Caller {
                 require(Right.READ, get.stream().toString());
             case AdminRequest.CreateStreams(var streams) ->
                 streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
+            // A restore may select more streams than its backup has, or than its token may write.
+            case AdminRequest.NoteRestore note -> {
+                if (grants.stream()
+                        .map(Grant::prefix)
+                        .noneMatch(part -> part.startsWith(note.newPrefix()) && may(Right.ADMIN, part))) {
+                    require(Right.ADMIN, note.newPrefix());
+                }
+            }
             case AdminRequest.MarkRestored(String prefix) -> require(Right.ADMIN, prefix);
             case AdminRequest.MarkSalvage mark -> require(Right.ADMIN, mark.prefix());
             case AdminRequest.RecordRestore restore ->

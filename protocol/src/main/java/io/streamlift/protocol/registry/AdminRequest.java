@@ -65,11 +65,19 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || change instanceof ConfirmStopped
                 || change instanceof Recover
                 || change instanceof ConfirmReset
+                || change instanceof NoteRestore
                 || change instanceof MarkRestored
                 || change instanceof MarkSalvage
                 || change instanceof UnmarkRestored
                 || (change instanceof Rebuild rebuild && rebuild.step() instanceof RebuildStep.Open);
     }
+
+    /**
+     * Tells the audit trail that a restore begins which marks no prefix. It changes nothing else. Answered {@code Done}. Needs the fifth cluster version.
+     *
+     * @param newPrefix takes the place of {@code savedPrefix} in the streams' names, and may be the same
+     */
+    record NoteRestore(String savedPrefix, String newPrefix) implements AdminRequest {}
 
     /**
      * Answered {@code Audit}. Needs the fourth cluster version.

@@ -82,6 +82,14 @@ final class RecoveryCodec {
                 AdminRequest.MarkRestored.class,
                 in -> new AdminRequest.MarkRestored(in.string()),
                 (mark, out) -> out.string(mark.prefix()));
+        codec.add(
+                125,
+                AdminRequest.NoteRestore.class,
+                in -> new AdminRequest.NoteRestore(in.string(), in.string()),
+                (note, out) -> {
+                    out.string(note.savedPrefix());
+                    out.string(note.newPrefix());
+                });
         codec.add(187, AdminRequest.UnmarkRestored.class, in -> new AdminRequest.UnmarkRestored(), (unmark, out) -> {});
         codec.add(
                 189,

@@ -131,6 +131,9 @@ public final class RequestLimits {
             checkPrefix(list.prefix());
         } else if (request instanceof AdminRequest.SetRetentionDefault set) {
             checkPrefix(set.wanted().prefix());
+        } else if (request instanceof AdminRequest.NoteRestore note) {
+            checkPrefix(note.savedPrefix());
+            checkPrefix(note.newPrefix());
         } else if (request instanceof AdminRequest.MarkRestored mark) {
             checkPrefix(mark.prefix());
         } else if (request instanceof AdminRequest.MarkSalvage mark) {

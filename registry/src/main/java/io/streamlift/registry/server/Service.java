@@ -163,6 +163,7 @@ final class Service {
             case NodeRequest.Change change
             when change.changes().stream().anyMatch(RecordChange.CreateForSubscriber.class::isInstance) ->
                 "a subscriber's creation can be told apart";
+            case AdminRequest.NoteRestore _ -> "every restore is recorded";
             case AdminRequest.MergeLateRecord _ -> "a rebuilt registry takes a late record";
             default -> null;
         };

@@ -36,6 +36,8 @@ record AuditText(String action, String detail) {
             case AdminRequest.ConfirmReset confirm ->
                 new AuditText("stream.confirm-reset", "'" + confirm.stream() + "'");
             case AdminRequest.UnmarkRestored _ -> new AuditText("stream.confirm-reset", "every restored prefix");
+            case AdminRequest.NoteRestore(String saved, String renamed) ->
+                new AuditText("backup.restore", under(saved) + (renamed.equals(saved) ? "" : ", as '" + renamed + "'"));
             case AdminRequest.MarkRestored(String prefix) -> new AuditText("backup.restore", under(prefix));
             case AdminRequest.MarkSalvage(String prefix, boolean isUnderWay) ->
                 new AuditText("backup.restore", (isUnderWay ? "began" : "ended") + " a restore of " + under(prefix));

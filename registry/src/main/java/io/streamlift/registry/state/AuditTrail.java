@@ -91,7 +91,8 @@ record AuditTrail(Tables tables) {
     private static Section sectionOf(AdminRequest change, long delegate) {
         return switch (change) {
             case AdminRequest.Recover _, AdminRequest.ConfirmReset _ -> Section.RECOVERIES;
-            case AdminRequest.MarkRestored _, AdminRequest.MarkSalvage _ -> Section.PREFIXES;
+            case AdminRequest.NoteRestore _, AdminRequest.MarkRestored _, AdminRequest.MarkSalvage _ ->
+                Section.PREFIXES;
             default -> delegate == 0 ? Section.CLUSTER : Section.PREFIXES;
         };
     }

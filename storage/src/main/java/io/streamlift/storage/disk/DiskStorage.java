@@ -34,6 +34,7 @@ public final class DiskStorage implements AutoCloseable {
 
     /** Likewise. It holds what the node has yet to report to the audit trail. */
     public static final String AUDIT_NOTES = "audit-notes";
+
     /** The file in the data directory that has the tokens which the node knows to be revoked. */
     public static final String REVOKED_TOKENS = "revoked-tokens";
 

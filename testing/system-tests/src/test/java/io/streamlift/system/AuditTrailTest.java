@@ -1,12 +1,17 @@
 package io.streamlift.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.streamlift.local.LocalProcess;
 import io.streamlift.protocol.registry.AuditEntry;
+import io.streamlift.protocol.stream.Erasure;
+import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,16 +50,31 @@ class AuditTrailTest {
     }
 
     @Test
-    void anImportedErasureIsRecorded() throws IOException, InterruptedException {
+    void anImportedErasureIsRecorded() throws InterruptedException {
         cluster.appendToEach(List.of("imported/1"));
-        String line = """
-                {"stream":"imported/1","position":1,"time":"%s","type":"$erased","erasure":true,"data":{"positions":[0]}}
-                """.formatted(Instant.ofEpochMilli(System.currentTimeMillis()));
+        var erasure = new StoredEvent(
+                1, System.currentTimeMillis(), Erasure.of(UUID.randomUUID(), 0), StoredEvent.Kind.ERASURE);
 
-        cluster.cli("import --unpaced " + Files.writeString(dir.resolve("erasure.jsonl"), line))
-                .succeeded();
+        cluster.client
+                .transfer(StreamName.of("imported/1"))
+                .importEvents(1, EventBlock.timed(erasure))
+                .join();
 
         awaitEntries("stream.erase", List.of("'imported/1' at 0"));
+    }
+
+    @Test
+    void aRestoreIntoItsOwnClusterIsRecordedUnderEitherName() {
+        cluster.appendToEach(List.of("saved/1"));
+        Path backup = dir.resolve("backup");
+        cluster.cli("backup create --prefix saved/ --unpaced " + backup).succeeded();
+
+        cluster.cli("backup restore --prefix saved/ --as copy/ --unpaced " + backup)
+                .succeeded();
+        cluster.cli("backup restore --prefix saved/ --unpaced " + backup).succeeded();
+
+        assertThat(detailsOf("backup.restore"))
+                .containsExactly("streams under 'saved/', as 'copy/'", "streams under 'saved/'");
     }
 
     @Test
