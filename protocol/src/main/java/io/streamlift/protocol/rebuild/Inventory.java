@@ -1,5 +1,6 @@
 package io.streamlift.protocol.rebuild;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.DiskWatermark;
@@ -19,7 +20,8 @@ import java.util.UUID;
  * @param heard how far it has heard its peers come
  * @param stated how far others have come by their statements to it as a witness
  * @param holdsEventsOf the nodes that have yet to take back events from it
- * @param journalIsBroken whether damage may hide changes of any replica
+ * @param isDamaged whether the journal is broken, or a file is missing or cut short
+ * @param revokedTokens those that it knows of. An inventory of release 0.4.0 has none
  */
 public record Inventory(
         UUID token,
@@ -32,7 +34,8 @@ public record Inventory(
         List<DiskWatermark> heard,
         List<DiskWatermark> stated,
         NodeList holdsEventsOf,
-        boolean journalIsBroken) {
+        boolean isDamaged,
+        List<TokenInfo> revokedTokens) {
     /**
      * One replica, or the tombstone of one.
      *
@@ -40,6 +43,7 @@ public record Inventory(
      * @param promisedJoint whether it has promised a joint ballot in its record's epoch, as a promotion needs
      * @param damaged whether damage may hide a later record
      * @param awaitsStayers whether it has stayed in an exclusion, and counts only beside all others that did
+     * @param owedFactor the factor that repair had yet to give the stream back after a recovery, or 0
      */
     public record Entry(
             StreamName stream,
@@ -47,7 +51,8 @@ public record Inventory(
             boolean holdsCopy,
             boolean promisedJoint,
             boolean damaged,
-            boolean awaitsStayers) {
+            boolean awaitsStayers,
+            int owedFactor) {
         /** Stands for {@link #holdsCopy}, which such a replica does, so that the fourth release can read the entry. */
         private static final int AWAITS_STAYERS = 2;
 
@@ -55,7 +60,10 @@ public record Inventory(
             StreamName stream = StreamName.read(in);
             StreamRecord record = StreamRecord.read(in);
             int copy = in.u8();
-            return new Entry(stream, record, copy != 0, in.bool(), in.bool(), copy == AWAITS_STAYERS);
+            boolean promisedJoint = in.bool();
+            // Release 0.4.0 wrote only the lowest bit.
+            int last = in.u8();
+            return new Entry(stream, record, copy != 0, promisedJoint, (last & 1) != 0, copy == AWAITS_STAYERS, last >> 1);
         }
 
         public void write(WireWriter out) {
@@ -63,7 +71,7 @@ public record Inventory(
             record.write(out);
             out.u8(awaitsStayers ? AWAITS_STAYERS : holdsCopy ? 1 : 0);
             out.bool(promisedJoint);
-            out.bool(damaged);
+            out.u8(owedFactor << 1 | (damaged ? 1 : 0));
         }
     }
 
@@ -83,7 +91,8 @@ public record Inventory(
                 in.list(DiskWatermark::read),
                 in.list(DiskWatermark::read),
                 NodeList.read(in),
-                in.bool());
+                in.bool(),
+                in.hasMore() ? in.list(TokenInfo::read) : List.of());
     }
 
     public void write(WireWriter out) {
@@ -97,6 +106,7 @@ public record Inventory(
         out.list(heard, DiskWatermark::write);
         out.list(stated, DiskWatermark::write);
         holdsEventsOf.write(out);
-        out.bool(journalIsBroken);
+        out.bool(isDamaged);
+        out.list(revokedTokens, TokenInfo::write);
     }
 }
