@@ -165,6 +165,7 @@ final class DiskVolume implements Volume, AutoCloseable {
                     || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
                     || name.startsWith(DiskStorage.REVOKED_TOKENS)
+                    || name.equals(DiskStorage.AUDIT_NOTES)
                     || name.equals(DiskStorage.SAVED_COPIES)
                     || name.startsWith(".")
                     || name.equals("lost+found"))) {
