@@ -16,6 +16,8 @@ const STEERING_ATTEMPTS = 2;
 /** What a session is for. A set of tails and a worker of the feed are each an answer of server-sent events, steered by other requests. */
 export interface Purpose {
   opening: Omit<Request, "answerHas">;
+  /** Whether its node must hear from it every few seconds, however busy the answer is. */
+  readonly sendsHeartbeats?: boolean;
   /** The request that steers the session with that id, and the body of one that changes nothing. */
   steering(id: string): Omit<Request, "patienceMillis">;
   /** The body of the next such request, or undefined if there is nothing to say. It must be safe to repeat. */
@@ -84,7 +86,7 @@ export class Session {
     this.#resolve(failure);
   }
 
-  #endAsLost(problem: string): void {
+  endAsLost(problem: string): void {
     this.#end(new Failure(new StreamliftError("refused", problem), false, true));
   }
 
@@ -97,14 +99,14 @@ export class Session {
     response.on("data", (chunk: Buffer) => {
       if (this.#over) return;
       this.#silence.refresh();
-      this.#probe.refresh();
+      if (!this.purpose.sendsHeartbeats) this.#probe.refresh();
       try {
         split(chunk);
       } catch (error) {
-        this.#endAsLost(`a message could not be read: ${String(error)}`);
+        this.endAsLost(`a message could not be read: ${String(error)}`);
       }
     });
-    response.on("end", () => this.#endAsLost("the node has ended the answer"));
+    response.on("end", () => this.endAsLost("the node has ended the answer"));
   }
 
   #hear(event: string, id: string, data: string): void {
@@ -146,13 +148,13 @@ export class Session {
   async #send(request: Request): Promise<void> {
     const retries = new Retries(this.transport);
     for (let failures = 0; ;) {
-      await retries.outwaitLimit(() => !this.#over);
+      if (!this.purpose.sendsHeartbeats) await retries.outwaitLimit(() => !this.#over);
       if (this.#over) return;
       const outcome = await this.transport.send(this.node, request);
       if (!(outcome instanceof Failure)) return;
       const { code, message } = outcome.error;
       if (code !== "rate_limited" && (code === "not_found" || ++failures === STEERING_ATTEMPTS)) {
-        this.#endAsLost(message);
+        this.endAsLost(message);
       }
       await retries.pause();
     }

@@ -8,6 +8,15 @@ import type { FeedHandler, FeedItem, FeedWorker } from "./types.js";
 /** A node asks the registry, and may have to make the group. */
 const OPENING_PATIENCE_MILLIS = 15_000;
 
+/** In one request. */
+const MOST_ALSO = 1_000;
+
+/** Other workers may take its partitions from about 12 s after its last heartbeat. */
+const LONGEST_PAUSE_MILLIS = 8_000;
+
+/** Handlers that keep the thread busy make way for heartbeats this often. */
+const TURN_MILLIS = 50;
+
 interface WireItem {
   stream: string;
   events: WireEvent[];
@@ -23,6 +32,7 @@ interface WireItem {
 /** A worker of a group of the feed. When its node fails it goes on at another, where the unacknowledged items come again. */
 export class Worker implements FeedWorker, Purpose {
   readonly opening: Purpose["opening"];
+  readonly sendsHeartbeats = true;
 
   /** Settles when the group exists, or the worker cannot start. */
   readonly started: Promise<void>;
@@ -39,11 +49,27 @@ export class Worker implements FeedWorker, Purpose {
   /** Once set, the worker takes no more items. */
   #ending: { error: unknown } | "closed" | undefined;
 
-  /** An acknowledgement covers every earlier item, so each link of this chain waits for those too. It never rejects. */
+  /** Each link of this chain waits for every earlier item too. It never rejects. */
   #handling: Promise<unknown> = Promise.resolve();
 
+  /** Every item up to this number has been handled. */
   #handled = 0;
+
   #acknowledged = 0;
+
+  /** Handled items that have yet to be acknowledged by name, so that their streams need not wait for a slow one before them. */
+  #also: number[] = [];
+
+  #nodeTakesAlso = false;
+
+  /** Items begin in the order of this chain. */
+  #turns: Promise<unknown> = Promise.resolve();
+
+  #yieldedAt = 0;
+  #heartbeatAt = 0;
+
+  /** Whether this session begins no more items. */
+  #isStale = false;
 
   constructor(
     private readonly transport: Transport,
@@ -54,7 +80,13 @@ export class Worker implements FeedWorker, Purpose {
     private readonly warn: (message: string) => void,
   ) {
     const path = `/v1/feed/groups/${group}/workers`;
-    this.opening = { method: "POST", path, body, patienceMillis: OPENING_PATIENCE_MILLIS };
+    this.opening = {
+      method: "POST",
+      path,
+      body,
+      headers: { "streamlift-heartbeats": "true" },
+      patienceMillis: OPENING_PATIENCE_MILLIS,
+    };
     const deadline = setTimeout(() => {
       this.#end({ error: new StreamliftError("refused", `no node has started the worker: ${this.#problem}`) });
     }, deadlineMillis);
@@ -73,14 +105,24 @@ export class Worker implements FeedWorker, Purpose {
   }
 
   nextBody(): string | undefined {
-    return this.#handled > this.#acknowledged ? `{"through":${(this.#acknowledged = this.#handled)}}` : undefined;
+    this.#notePause();
+    this.#heartbeatAt = performance.now();
+    const later = this.#also.filter((number) => number > this.#handled);
+    const also = later.splice(0, MOST_ALSO);
+    this.#also = later;
+    if (this.#handled === this.#acknowledged && also.length === 0) return undefined;
+    this.#acknowledged = this.#handled;
+    return JSON.stringify({ through: this.#handled, also: also.length > 0 ? also : undefined });
   }
 
   opened(data: string): void {
     if (this.#ending) return;
     // From now on it must find this very group, and never make another. A node of 0.4.0 names none.
     const { incarnation } = JSON.parse(data) as { incarnation?: string };
-    if (incarnation !== undefined) this.opening.headers = { "streamlift-incarnation": incarnation };
+    if (incarnation !== undefined)
+      this.opening.headers = { ...this.opening.headers, "streamlift-incarnation": incarnation };
+    this.#heartbeatAt = performance.now();
+    this.#nodeTakesAlso = incarnation !== undefined;
     this.#starting?.resolve();
     this.#starting = undefined;
   }
@@ -89,10 +131,34 @@ export class Worker implements FeedWorker, Purpose {
     if (this.#ending) return;
     const number = Number(id);
     const wire = JSON.parse(data) as WireItem;
-    this.#handling = Promise.all([this.#handle(kind, wire), this.#handling]).then(([succeeded]) => {
+    const turn = this.#turns.then(() => this.#mayBegin());
+    const begun = turn.then((mayBegin) => mayBegin && this.#handle(kind, wire));
+    this.#turns = turn.then(() => undefined);
+    const handling = begun.then((succeeded) => {
+      if (succeeded && this.#nodeTakesAlso) this.#also.push(number);
+      this.#session?.wake();
+      return succeeded;
+    });
+    this.#handling = Promise.all([handling, this.#handling]).then(([succeeded]) => {
       if (succeeded && this.#handled === number - 1) this.#handled = number;
       this.#session?.wake();
     });
+  }
+
+  async #mayBegin(): Promise<boolean> {
+    if (performance.now() - this.#yieldedAt > TURN_MILLIS) {
+      await new Promise(setImmediate);
+      this.#yieldedAt = performance.now();
+    }
+    this.#notePause();
+    return !this.#isStale && !this.#ending;
+  }
+
+  /** After a pause, another worker may have gone beyond the items that have waited here. */
+  #notePause(): void {
+    if (this.#isStale || performance.now() - this.#heartbeatAt < LONGEST_PAUSE_MILLIS) return;
+    this.#isStale = true;
+    this.#finishSession((session) => session.endAsLost("this process has been paused"));
   }
 
   async #handle(kind: string, wire: WireItem): Promise<boolean> {
@@ -108,12 +174,18 @@ export class Worker implements FeedWorker, Purpose {
   #end(ending: { error: unknown } | "closed"): void {
     // A handler's error counts even while the worker is closing.
     if (typeof this.#ending !== "object") this.#ending = ending;
+    this.#finishSession((session) => session.close());
+  }
+
+  /** Ends it once the items that have begun are handled and acknowledged. */
+  #finishSession(end: (session: Session) => void): void {
     const session = this.#session;
+    if (!session) return;
     // Later, since a handler that calls this has yet to join the chain.
     void Promise.resolve()
       .then(() => this.#handling)
-      .then(() => session?.flush())
-      .then(() => session?.close());
+      .then(() => session.flush())
+      .then(() => end(session));
   }
 
   async #run(): Promise<void> {
@@ -123,8 +195,11 @@ export class Worker implements FeedWorker, Purpose {
       if (!isWanted()) break;
       const node = retries.node;
       this.#handled = this.#acknowledged = 0;
+      this.#also = [];
+      this.#isStale = false;
       const session = (this.#session = new Session(this.transport, node, this));
       const failure = await session.ended;
+      this.#isStale = true;
       // Otherwise an item that comes again could be handled beside itself.
       await this.#handling;
       if (!isWanted()) break;

@@ -4,6 +4,7 @@ import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 import {
   type AppendOptions,
+  type FeedItem,
   RateLimitedError,
   Streamlift,
   type StreamliftError,
@@ -210,4 +211,51 @@ test("a worker that reconnects names its group's incarnation, and ends if that g
   const worker = await new Streamlift({ nodes: [node] }).joinGroup("g", {}, String);
   await assert.rejects(worker.ended, { code: "deleted" });
   assert.deepEqual(named, [undefined, "77"]);
+});
+
+/** A node that sends a worker three items of as many streams, and then ends its next worker. */
+async function feeding() {
+  const acknowledgements: string[] = [];
+  let workers = 0;
+  const node = await fakeNode((response, body, request) => {
+    if (request.url?.endsWith("/ack")) {
+      acknowledgements.push(body);
+      json(200, { unacknowledged: 0 })(response);
+    } else if (++workers > 1) {
+      deleted(response);
+    } else {
+      const items = range(3).map((i) => `event: deleted\nid: ${i + 1}\ndata: {"stream":"${i + 1}"}\n\n`);
+      response
+        .writeHead(200, { "content-type": "text/event-stream" })
+        .write(`event: worker\ndata: {"id":"1","incarnation":"77"}\n\n${items.join("")}`);
+    }
+  });
+  return { acknowledgements, client: new Streamlift({ nodes: [node] }) };
+}
+
+test("a worker acknowledges the items that follow a slow one", async () => {
+  const { acknowledgements, client } = await feeding();
+  let finish!: () => void;
+  const slow = new Promise<void>((resolve) => (finish = resolve));
+  const worker = await client.joinGroup("g", {}, (item) =>
+    "stream" in item && item.stream === "1" ? slow : undefined,
+  );
+  await eventually("they are acknowledged", () => acknowledgements.some((body) => /"through":0,"also":.*3/.test(body)));
+  finish();
+  worker.close();
+  await worker.ended;
+  assert.equal(acknowledgements.at(-1), '{"through":3}');
+});
+
+test("a worker that was paused acknowledges what it has handled, and drops the items that have waited", async (context) => {
+  const { acknowledgements, client } = await feeding();
+  const begun: FeedItem[] = [];
+  const now = performance.now.bind(performance);
+  const worker = await client.joinGroup("g", {}, (item) => {
+    begun.push(item);
+    context.mock.method(performance, "now", () => now() + 9_000);
+  });
+  await assert.rejects(worker.ended, { code: "deleted" });
+  assert.deepEqual(begun, [{ kind: "deleted", stream: "1" }]);
+  assert.equal(acknowledgements.at(-1), '{"through":1}');
 });

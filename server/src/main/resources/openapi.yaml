@@ -515,6 +515,7 @@ paths:
       description: Needs the read right on the whole prefix, and the append right on $feed/ID/groups/NAME/.
       parameters:
         - { name: Streamlift-Incarnation, in: header, description: From an earlier "worker" message. The worker continues that group or gets "deleted" and never makes a group., schema: { type: string } }
+        - { name: Streamlift-Heartbeats, in: header, description: If true then others may take the partitions after about 12 s without a request to acknowledge., schema: { type: boolean } }
       requestBody:
         content:
           application/json:
@@ -544,7 +545,7 @@ paths:
       tags: [feed]
       summary: Say that every item up to a number has been handled.
       description: >-
-        It needs the token that started the worker. Any node passes it on to the one that runs the worker. It is safe to repeat. A worker ends if it has items and none is acknowledged for 60 s.
+        It needs the token that started the worker. Any node passes it on to the one that runs the worker. It is safe to repeat. A worker ends if its oldest item is not acknowledged for 60 s.
       requestBody:
         required: true
         content:
@@ -554,6 +555,7 @@ paths:
               required: [through]
               properties:
                 through: { $ref: "#/components/schemas/Count" }
+                also: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Count" }, description: Later items that have been handled too. }
       responses:
         "200":
           description: The group's next save will have it.

@@ -3,7 +3,6 @@ package io.streamlift.feed;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.streamlift.client.Kept;
 import io.streamlift.client.StreamPage;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
@@ -12,6 +11,7 @@ import io.streamlift.feed.core.GroupNames;
 import io.streamlift.feed.core.GroupRecord;
 import io.streamlift.feed.core.LeaseEvent;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
@@ -49,11 +49,24 @@ final class Checkpoints {
             long oldestMillis,
             int streams) {}
 
+    /** How a partition stands, and how far the clock that stamped its last notices is ahead of this machine's. */
+    private record Surveyed(long firstPosition, long nextPosition, long keepMillis, long clockAheadMillis) {
+        Surveyed(Response.Surveyed answer) {
+            this(
+                    answer.firstPosition(),
+                    answer.nextPosition(),
+                    answer.record().retention().maxAgeMillis(),
+                    answer.ages().isEmpty()
+                            ? 0
+                            : answer.ages().get(answer.ages().size() - 1).stampMillis() - System.currentTimeMillis());
+        }
+    }
+
     private record Recorded(long timeMillis, GroupRecord record) {}
 
     private final StreamliftClient client;
     private final FeedSetting feed;
-    private final Map<Integer, CompletableFuture<Kept>> partitions = new ConcurrentHashMap<>();
+    private final Map<Integer, CompletableFuture<Surveyed>> partitions = new ConcurrentHashMap<>();
 
     /** Once the caller has completed it, as by a timeout, nothing more is read. */
     private final CompletableFuture<List<GroupStatus>> all = new CompletableFuture<>();
@@ -179,16 +192,15 @@ final class Checkpoints {
         long cursor = saved.cursor().position();
         return firstOf(client.read(feed.partition(partition).toString(), cursor, 1))
                 .thenCompose(next -> keptOf(partition, cursor, next.isPresent()).thenApply(kept -> {
-                    long nowMillis = System.currentTimeMillis();
-                    long sinceSaved = nowMillis - saved.timeMillis();
+                    long nowMillis = System.currentTimeMillis() + kept.clockAheadMillis();
+                    // A save that seems to lie far ahead was stamped by a wrong clock, and is no sign of life.
+                    long sinceSaved = Math.abs(nowMillis - saved.timeMillis());
                     long asOfMillis = saved.held() && sinceSaved < FRESH_MILLIS ? saved.timeMillis() : nowMillis;
                     long nextMillis = next.map(StoredEvent::timeMillis).orElse(asOfMillis);
                     if (saved.cursor()
                             .hasMissedNews(next.map(StoredEvent::position).orElse(kept.firstPosition()))) {
                         // The oldest news has expired with its time, which was at least as long ago as the feed keeps.
-                        nextMillis = Math.min(
-                                saved.timeMillis(),
-                                asOfMillis - kept.retention().maxAgeMillis());
+                        nextMillis = Math.min(saved.timeMillis(), asOfMillis - kept.keepMillis());
                     }
                     long oldestMillis = Math.max(0, Math.min(saved.oldestMillis(), nextMillis));
                     return new GroupStatus(
@@ -222,9 +234,9 @@ final class Checkpoints {
     }
 
     /** An earlier answer will do, unless it still has a notice at the cursor that the read no longer found. */
-    private CompletableFuture<Kept> keptOf(int partition, long cursor, boolean hasNext) {
-        Function<Integer, CompletableFuture<Kept>> ask =
-                index -> client.retention(feed.partition(index).toString()).get();
+    private CompletableFuture<Surveyed> keptOf(int partition, long cursor, boolean hasNext) {
+        Function<Integer, CompletableFuture<Surveyed>> ask =
+                index -> client.transfer(feed.partition(index)).survey().thenApply(Surveyed::new);
         return partitions
                 .computeIfAbsent(partition, ask)
                 .thenCompose(kept ->

@@ -43,6 +43,7 @@ public final class FeedWorker implements AutoCloseable {
     private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
     private final AtomicBoolean ending = new AtomicBoolean();
 
+    private volatile boolean paused;
     private volatile long incarnation;
     private volatile @Nullable Thread handlerThread;
 
@@ -72,8 +73,7 @@ public final class FeedWorker implements AutoCloseable {
                         group,
                         room,
                         worker.new Bridge()));
-        worker.ticker.every(
-                Driver.TICK_MILLIS, () -> requireNonNull(worker.core).tick());
+        worker.ticker.every(Driver.TICK_MILLIS, worker::tick);
         return worker.groupExists
                 .completeOnTimeout(false, START_MILLIS, TimeUnit.MILLISECONDS)
                 .thenApply(exists -> {
@@ -116,6 +116,17 @@ public final class FeedWorker implements AutoCloseable {
     /** Begins what {@link #close} does, and returns at once. */
     public void stop() {
         end(null);
+    }
+
+    /** For a node whose caller has gone silent. The worker behaves as if its process were paused. It is no part of the API for applications. */
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
+    private void tick() {
+        if (!paused) {
+            requireNonNull(core).tick();
+        }
     }
 
     private void end(@Nullable Throwable failure) {

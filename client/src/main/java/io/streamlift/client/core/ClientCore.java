@@ -98,11 +98,33 @@ public final class ClientCore {
             int maxBytes,
             long timeoutMillis,
             Consumer<Response> to) {
-        Call call = new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to);
+        readUnlessDown(stream, from, limit, backward, maxBytes, timeoutMillis, to, null);
+    }
+
+    /**
+     * As {@link #read}, but once a node has named the stream's quorum and the client reaches no majority of that, it gives the quorum to
+     * {@code ifDown} in place of an answer.
+     */
+    public void readUnlessDown(
+            StreamName stream,
+            long from,
+            int limit,
+            boolean backward,
+            int maxBytes,
+            long timeoutMillis,
+            Consumer<Response> to,
+            @Nullable Consumer<NodeList> ifDown) {
+        StreamCall call = new ReadCall(stream, from, limit, backward, maxBytes, deadline(timeoutMillis), to);
+        call.ifDown = ifDown;
         call.patient = patient;
         call.user = user;
         call.consent = consent.forQuestions();
         dispatcher.dispatch(call);
+    }
+
+    /** As far as it knows. It goes on looking for those nodes that are down. */
+    public boolean reachesMajorityOf(NodeList quorum) {
+        return dispatcher.reachesMajorityOf(quorum);
     }
 
     /** Answers {@code Retained} once the change is in force, {@code WrongPosition}, or {@code Failure}. */

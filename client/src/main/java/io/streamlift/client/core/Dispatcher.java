@@ -276,6 +276,10 @@ final class Dispatcher {
         return router.firstChoice(call);
     }
 
+    boolean reachesMajorityOf(NodeList quorum) {
+        return quorum.majority(links::need);
+    }
+
     boolean isConnecting() {
         return !closed && !holdingOff;
     }

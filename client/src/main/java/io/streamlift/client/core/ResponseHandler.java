@@ -79,6 +79,14 @@ final class ResponseHandler {
         noteAvailability(call);
         if (onward) {
             dispatcher.dispatch(call);
+        } else if (call.ifDown != null
+                && call.foundUnavailable
+                && redirect.record().exists()
+                && !redirect.record().isMoving()
+                && !call.isDone()) {
+            call.finishSilently();
+            router.forget(call.stream);
+            call.ifDown.accept(redirect.record().quorum());
         } else if (isSentBackHome(call, redirect, from)) {
             // Its peers can hear of a node's return before this client does. Asking elsewhere would leave the tail away
             // from home.

@@ -27,6 +27,10 @@ abstract class StreamCall extends Call {
     /** Whether the last node to answer knew nothing of the stream, or named a quorum that is down. */
     boolean foundUnavailable;
 
+    /** If set, the call ends with this as soon as a node has named a quorum that is down. */
+    @Nullable
+    Consumer<NodeList> ifDown;
+
     /** Whether the leader gets the next attempt though it has had its turn, because another member has named it since. */
     boolean vouchedFor;
 

@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * Carries notices from the nodes to the feed's partitions. It asks each node separately, stores what it is given, and only then confirms
- * each notice to all the nodes of its stream, in its next requests. It asks a node for no more while that node's last notices are unstored.
+ * each notice to all the nodes of its stream, in its next requests. It asks a node for no more while that node's last notices are unstored,
+ * unless they wait for a partition that has stalled.
  *
  * <p>It keeps nothing that matters, since the nodes offer again whatever was not confirmed. So two collectors at once are safe, and the
  * lease only saves work.
@@ -33,6 +34,12 @@ public final class Collector {
 
     /** At most 300 bytes each, which keeps an append within its limit. */
     private static final int NOTICES_PER_APPEND = 10_000;
+
+    /** A partition that has stored nothing for this long holds up no other. */
+    private static final long STALLED_MILLIS = 1_000;
+
+    /** Of all partitions that have stalled. Further notices for those are dropped, and the nodes' sweeps offer them again. */
+    private static final int MAX_STALLED_NOTICES = 20_000;
 
     private static final class Source {
         final int node;
@@ -52,6 +59,12 @@ public final class Collector {
         final ArrayDeque<Taken> unstored = new ArrayDeque<>();
         boolean appending;
 
+        /** When it last stored notices, or was given one while it had none. */
+        long progressMillis;
+
+        /** While so, none of its notices counts among the unstored of a source. */
+        boolean stalled;
+
         Partition(StreamName stream) {
             this.stream = stream;
         }
@@ -64,6 +77,7 @@ public final class Collector {
     private final List<Partition> partitions;
     private long dueMillis = Long.MIN_VALUE;
     private long viewDueMillis = Long.MIN_VALUE;
+    private int stalledNotices;
     private boolean collecting;
 
     public Collector(Driver driver, FeedSetting feed) {
@@ -103,6 +117,7 @@ public final class Collector {
         }
         // Most nodes have answered by the tick after they were asked, so their notices share an append.
         partitions.forEach(this::store);
+        partitions.forEach(this::noteStall);
         ClusterView view = driver.client().knownView();
         long now = driver.nowMillis();
         if (!collecting || view == null || now < dueMillis) {
@@ -155,9 +170,32 @@ public final class Collector {
     private void take(Notice.Offer offer, Source source) {
         if (offer.notice().isEmpty()) {
             confirm(offer);
-        } else {
+            return;
+        }
+        Partition partition = partitions.get(feed.partitionOf(offer.notice().stream()));
+        if (partition.unstored.isEmpty()) {
+            partition.progressMillis = driver.nowMillis();
+        }
+        if (!partition.stalled) {
             source.unstored++;
-            partitions.get(feed.partitionOf(offer.notice().stream())).unstored.add(new Taken(offer, source));
+            partition.unstored.add(new Taken(offer, source));
+        } else if (stalledNotices < MAX_STALLED_NOTICES) {
+            stalledNotices++;
+            partition.unstored.add(new Taken(offer, source));
+        }
+    }
+
+    private void noteStall(Partition partition) {
+        if (!partition.unstored.isEmpty() && driver.nowMillis() - partition.progressMillis >= STALLED_MILLIS) {
+            setStalled(partition, true);
+        }
+    }
+
+    private void setStalled(Partition partition, boolean stalled) {
+        if (partition.stalled != stalled) {
+            partition.stalled = stalled;
+            stalledNotices += stalled ? partition.unstored.size() : -partition.unstored.size();
+            partition.unstored.forEach(taken -> taken.source().unstored += stalled ? -1 : 1);
         }
     }
 
@@ -173,7 +211,12 @@ public final class Collector {
         EventBlock events = NoticeEvents.encode(notices, driver);
         driver.client().append(partition.stream, Request.ANY_POSITION, events, APPEND_TIMEOUT_MILLIS, answer -> {
             partition.appending = false;
-            for (int i = 0; answer instanceof Response.Appended && i < notices.size(); i++) {
+            if (!(answer instanceof Response.Appended)) {
+                return;
+            }
+            setStalled(partition, false);
+            partition.progressMillis = driver.nowMillis();
+            for (int i = 0; i < notices.size(); i++) {
                 Taken stored = partition.unstored.remove();
                 stored.source().unstored--;
                 confirm(stored.offer());

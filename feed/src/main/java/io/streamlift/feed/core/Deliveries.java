@@ -6,6 +6,7 @@ import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
@@ -19,17 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the notices of one partition into items. Each stream has one {@link Backlog}, and one step under way at a time, so its items come
- * in order. A stream whose read fails is parked: it is tried again each second, apart from the others, and its later notices wait with it.
+ * in order. A stream whose read fails is parked: it is tried again apart from the others, and its later notices wait with it.
  */
 final class Deliveries implements Pacer.Queue {
     private static final int MAX_STEPS_OF_PARKED = 8;
-    private static final long PARKED_MILLIS = 1_000;
     private static final long READ_TIMEOUT_MILLIS = 3_000;
     private static final int READ_EVENTS = 1_000;
 
     private static final int REMEMBERED_PER_STEP = 128;
-
-    private record Parked(Backlog backlog, long dueMillis) {}
 
     private final Driver driver;
     private final Handler handler;
@@ -47,7 +45,7 @@ final class Deliveries implements Pacer.Queue {
 
     private final Repeats repeats;
     private final ArrayDeque<Backlog> ready = new ArrayDeque<>();
-    private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+    private final Parked parked;
     private int steps;
     private int stepsOfParked;
     private boolean starting;
@@ -62,6 +60,7 @@ final class Deliveries implements Pacer.Queue {
         memory = worker.memory();
         tally = new Tally(memory, worker.feed().partitions());
         repeats = new Repeats(worker.vouches(), tally);
+        parked = new Parked(driver);
         this.roomMade = roomMade;
     }
 
@@ -84,6 +83,7 @@ final class Deliveries implements Pacer.Queue {
             pacer.add(this, backlog, delayMillis);
         }
         backlog.add(notice, storedMillis);
+        parked.heardOf(backlog);
     }
 
     @Override
@@ -104,7 +104,8 @@ final class Deliveries implements Pacer.Queue {
     }
 
     /** {@link #startSteps} must follow. */
-    void settleRepeats() {
+    void tick() {
+        parked.tick();
         repeats.settle((notice, storedMillis) -> add(notice, storedMillis, 0));
     }
 
@@ -131,11 +132,10 @@ final class Deliveries implements Pacer.Queue {
                 steps++;
                 new Step(ready.remove(), false).begin();
             } else if (stepsOfParked < Math.min(allowedSteps(), MAX_STEPS_OF_PARKED)
-                    && !parked.isEmpty()
-                    && parked.element().dueMillis() <= driver.nowMillis()
+                    && parked.hasDue()
                     && memory.hasRoomForStep()) {
                 stepsOfParked++;
-                new Step(parked.remove().backlog(), true).begin();
+                new Step(parked.removeDue(), true).begin();
             } else {
                 break;
             }
@@ -174,6 +174,7 @@ final class Deliveries implements Pacer.Queue {
         private final Notice rest;
         private final String name;
         private final long heldBytes = memory.likelyPageBytes();
+        private @Nullable NodeList downQuorum;
 
         Step(Backlog backlog, boolean wasParked) {
             this.backlog = backlog;
@@ -207,7 +208,7 @@ final class Deliveries implements Pacer.Queue {
         }
 
         private void read(long from, int limit, boolean backward, Consumer<Response.Page> done) {
-            driver.client().read(backlog.stream, from, limit, backward, READ_BYTES, READ_TIMEOUT_MILLIS, answer -> {
+            Consumer<Response> answered = answer -> {
                 if (answer instanceof Response.Page page) {
                     memory.sawPage(page.events().sizeBytes());
                     done.accept(page);
@@ -223,7 +224,14 @@ final class Deliveries implements Pacer.Queue {
                 } else {
                     end(true);
                 }
-            });
+            };
+            Consumer<NodeList> isDown = quorum -> {
+                downQuorum = quorum;
+                end(true);
+            };
+            driver.client()
+                    .readUnlessDown(
+                            backlog.stream, from, limit, backward, READ_BYTES, READ_TIMEOUT_MILLIS, answered, isDown);
         }
 
         private void caughtUp(boolean succeeded, int pageBytes) {
@@ -286,11 +294,14 @@ final class Deliveries implements Pacer.Queue {
                 steps--;
             }
             if (failed) {
-                parked.add(new Parked(backlog, driver.nowMillis() + PARKED_MILLIS));
-            } else if (backlog.rest().isEmpty()) {
-                finish(backlog);
+                parked.add(backlog, downQuorum);
             } else {
-                ready.add(backlog);
+                parked.served(backlog);
+                if (backlog.rest().isEmpty()) {
+                    finish(backlog);
+                } else {
+                    ready.add(backlog);
+                }
             }
             startSteps();
         }

@@ -129,7 +129,7 @@ final class PartitionReader {
                             TAIL_TIMEOUT_MILLIS,
                             this::heard);
         }
-        deliveries.settleRepeats();
+        deliveries.tick();
         takeIn();
     }
 

@@ -23,8 +23,14 @@ import tools.jackson.core.JsonGenerator;
 record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     private static final Duration DEADLINE = Duration.ofSeconds(4);
 
-    /** It is a header because nodes of 0.4.0 refuse a field or a parameter that they do not know. */
+    /** These are headers because nodes of 0.4.0 refuse a field or a parameter that they do not know. */
     private static final String INCARNATION = "streamlift-incarnation";
+
+    private static final String HEARTBEATS = "streamlift-heartbeats";
+
+    private static final int MAX_ALSO = 1_000;
+
+    private record Acknowledged(long through, List<Long> also) {}
 
     private record Wanted(String prefix, boolean fromStart) {}
 
@@ -49,17 +55,18 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
                         : ApiException.deleted("the feed has been disabled");
             }
             caller.require(Right.APPEND, feed.setting().leasesPrefix(name));
-            return new Reply.Worker(client, caller, feed, group);
+            return new Reply.Worker(
+                    client, caller, feed, group, request.header(HEARTBEATS).equals("true"));
         });
     }
 
     CompletableFuture<Reply> acknowledge(String id) {
-        long through = Json.parse(request.body(), FeedRoutes::readThrough);
+        Acknowledged items = Json.parse(request.body(), FeedRoutes::readAcknowledged);
         SseWorker worker = request.traffic().feedWorkers.get(id);
         if (worker == null || !worker.belongsTo(caller)) {
             throw SseWorker.notFound();
         }
-        return worker.acknowledge(through)
+        return worker.acknowledge(items.through(), items.also())
                 .thenApply(left -> Reply.json(out -> out.writeNumberProperty("unacknowledged", left)));
     }
 
@@ -116,19 +123,21 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
         return new Wanted(prefix, from.equals("start"));
     }
 
-    private static long readThrough(JsonInput in) {
+    private static Acknowledged readAcknowledged(JsonInput in) {
         Long through = null;
+        List<Long> also = List.of();
         in.beginObject("the body");
         for (String field = in.nextField(); field != null; field = in.nextField()) {
-            if (!field.equals("through")) {
-                throw in.unknownField();
+            switch (field) {
+                case "through" -> through = in.number(0, Long.MAX_VALUE);
+                case "also" -> also = in.list(MAX_ALSO, item -> item.number("also", 1, Long.MAX_VALUE));
+                default -> throw in.unknownField();
             }
-            through = in.number(0, Long.MAX_VALUE);
         }
         if (through == null) {
             throw ApiException.malformed("the body needs through");
         }
-        return through;
+        return new Acknowledged(through, also);
     }
 
     private static void write(RegistryReply.Feed feed, List<GroupStatus> groups, JsonGenerator out) {

@@ -39,8 +39,9 @@ sealed interface Reply {
     record Tails(StreamliftClient client, Caller caller, TailChanges first, EventId ids, boolean tellsTruncations)
             implements Reply {}
 
-    /** An answer that is to be the items of one worker of a group of the feed. The caller has the rights for that. */
-    record Worker(StreamliftClient client, Caller caller, RegistryReply.Feed feed, FeedGroup group) implements Reply {}
+    /** An answer that is to be the items of one worker of a group of the feed. The caller has the rights for that, and with {@code heartbeats} acknowledges every few seconds, even if there is nothing new. */
+    record Worker(StreamliftClient client, Caller caller, RegistryReply.Feed feed, FeedGroup group, boolean heartbeats)
+            implements Reply {}
 
     static Whole ok(String contentType, byte[] body) {
         return new Whole(200, contentType, Map.of(), body);

@@ -31,6 +31,8 @@ final class Routes {
     private static final AdminRequest SCAN = new AdminRequest.ListByPrefix("", null, 1, false);
 
     /** This leaves an append time to be stored within its deadline. */
+    private static final int MAX_ACKNOWLEDGEMENT_BYTES = 16 << 10;
+
     private static final long BODY_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Gateway gateway;
@@ -76,8 +78,7 @@ final class Routes {
             get("/v1/feed", listing(SCAN, FeedRoutes::new, FeedRoutes::status)),
             post("/v1/feed/groups/{name}/workers", api(FeedRoutes::new, FeedRoutes::work))
                     .withBody(),
-            post("/v1/feed/workers/{id}/ack", atItsNode(FeedRoutes::new, FeedRoutes::acknowledge))
-                    .withBody(),
+            post("/v1/feed/workers/{id}/ack", acknowledgement()).withBody(),
             get("/v1/waves", listing(TABLE, ClusterRoutes::new, ClusterRoutes::listWaves)),
             post("/v1/waves", cluster((routes, _) -> routes.startWave())).withBody(),
             get("/v1/waves/{id}", wave(AdminRequest.GetWave::new)),
@@ -180,6 +181,26 @@ final class Routes {
                 .forwarding
                 .ifElsewhere(id, request, client)
                 .orElseGet(() -> operation.answer(group.of(client, request, caller), id)));
+    }
+
+    /** A limit of bytes pauses a worker's items. If it refused their acknowledgements too, the worker would never get anywhere. */
+    private Route.Handler acknowledgement() {
+        Route.Handler large = atItsNode(FeedRoutes::new, FeedRoutes::acknowledge);
+        return (request, id) -> request.body().length > MAX_ACKNOWLEDGEMENT_BYTES
+                ? large.answer(request, id)
+                : gateway.admit(request.token())
+                        .thenComposeAsync(
+                                pass -> {
+                                    pass.caller().quota().admitAnotherPart();
+                                    pass.caller().quota().sent(request.body().length);
+                                    ApiRequest admitted = request.from(pass.caller());
+                                    return request.traffic()
+                                            .forwarding
+                                            .ifElsewhere(id, admitted, pass.client())
+                                            .orElseGet(() -> new FeedRoutes(pass.client(), admitted, pass.caller())
+                                                    .acknowledge(id));
+                                },
+                                request.thread());
     }
 
     private Route.Handler admitted(Admitted then) {

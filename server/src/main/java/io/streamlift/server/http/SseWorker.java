@@ -9,10 +9,12 @@ import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Quota;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,11 @@ final class SseWorker {
     /** A caller that has stopped would otherwise keep its partitions from the group's other workers. */
     private static final int ACKNOWLEDGE_WITHIN_SECONDS = 60;
 
+    /** A caller that sends heartbeats does so every two seconds. While it is silent, its worker is paused too, and renews no lease. */
+    private static final int HEARTBEAT_WITHIN_SECONDS = 4;
+
+    private record Unsent(FeedItemText text, CompletableFuture<Boolean> acknowledged) {}
+
     private final String id;
     private final Channel channel;
     private final Traffic traffic;
@@ -38,13 +45,14 @@ final class SseWorker {
     private final Budget.Share place;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
 
-    /** Oldest first. The worker's window bounds it. */
-    private final ArrayDeque<CompletableFuture<Boolean>> unacknowledged = new ArrayDeque<>();
+    private final SentItems sent = new SentItems();
+
+    /** Those that wait for the token's limit of bytes, oldest first. The worker's window bounds it. */
+    private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
 
     private @Nullable FeedWorker worker;
     private @Nullable ScheduledFuture<?> stallCheck;
-    private long sent;
-    private long waitingSinceNanos;
+    private long heardNanos;
     private boolean ended;
 
     SseWorker(SseResponse.Connection connection, Reply.Worker asked) {
@@ -89,20 +97,15 @@ final class SseWorker {
     }
 
     /** Gives the number of items that have been sent and are still unacknowledged. */
-    CompletableFuture<Integer> acknowledge(long through) {
+    CompletableFuture<Integer> acknowledge(long through, List<Long> also) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     if (ended) {
                         throw notFound();
                     }
-                    if (through > sent) {
-                        throw ApiException.malformed("this worker has sent only " + sent + " items");
-                    }
-                    while (sent - unacknowledged.size() < through) {
-                        unacknowledged.remove().complete(true);
-                        waitingSinceNanos = System.nanoTime();
-                    }
-                    return unacknowledged.size();
+                    heardNanos = System.nanoTime();
+                    sent.acknowledge(through, also);
+                    return sent.unacknowledged();
                 },
                 response.thread());
     }
@@ -121,6 +124,7 @@ final class SseWorker {
             return;
         }
         traffic.feedWorkers.put(id, this);
+        heardNanos = System.nanoTime();
         response.send(SseText.message("event: worker", Json.object(out -> {
             out.writeStringProperty("id", id);
             out.writeStringProperty("incarnation", Long.toString(started.incarnation()));
@@ -143,24 +147,38 @@ final class SseWorker {
     }
 
     private void send(FeedItemText text, CompletableFuture<Boolean> acknowledged) {
-        if (!ended) {
-            waitingSinceNanos = unacknowledged.isEmpty() ? System.nanoTime() : waitingSinceNanos;
-            unacknowledged.add(acknowledged);
-            byte[] message = text.message(++sent);
-            // A token that is over its limit has its acknowledgements refused, and so is sent no more than a window.
-            asked.caller().quota().sent(message.length);
-            response.send(message);
-        } else {
+        if (ended) {
             acknowledged.cancel(false);
+            return;
+        }
+        unsent.add(new Unsent(text, acknowledged));
+        if (unsent.size() == 1) {
+            sendWhatTheLimitAllows();
+        }
+    }
+
+    private void sendWhatTheLimitAllows() {
+        Quota quota = asked.caller().quota();
+        while (!unsent.isEmpty()) {
+            long pauseNanos = quota.pauseNanos();
+            if (pauseNanos > 0) {
+                var _ = channel.eventLoop().schedule(this::sendWhatTheLimitAllows, pauseNanos, TimeUnit.NANOSECONDS);
+                return;
+            }
+            Unsent next = unsent.remove();
+            byte[] message = next.text().message(sent.add(next.acknowledged()));
+            quota.sent(message.length);
+            response.send(message);
         }
     }
 
     private void endIfStalled() {
         if (traffic.cutOff.holds()) {
             fail(ApiException.cutOff());
-        } else if (!unacknowledged.isEmpty()
-                && System.nanoTime() - waitingSinceNanos > TimeUnit.SECONDS.toNanos(ACKNOWLEDGE_WITHIN_SECONDS)) {
-            fail(ApiException.refused("no item has been acknowledged for " + ACKNOWLEDGE_WITHIN_SECONDS + " s"));
+        } else if (sent.waitingNanos() > TimeUnit.SECONDS.toNanos(ACKNOWLEDGE_WITHIN_SECONDS)) {
+            fail(ApiException.refused("an item has not been acknowledged for " + ACKNOWLEDGE_WITHIN_SECONDS + " s"));
+        } else if (asked.heartbeats() && worker != null) {
+            worker.setPaused(System.nanoTime() - heardNanos > TimeUnit.SECONDS.toNanos(HEARTBEAT_WITHIN_SECONDS));
         }
     }
 
@@ -187,8 +205,9 @@ final class SseWorker {
         if (worker != null) {
             worker.stop();
         }
-        unacknowledged.forEach(item -> item.cancel(false));
-        unacknowledged.clear();
+        sent.abandon();
+        unsent.forEach(item -> item.acknowledged().cancel(false));
+        unsent.clear();
     }
 
     /** The budget counts half as much again as the heap that is taken. */

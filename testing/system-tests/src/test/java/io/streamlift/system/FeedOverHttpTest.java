@@ -16,14 +16,17 @@ import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -207,6 +210,59 @@ class FeedOverHttpTest {
                     cluster.appendToEach(streams);
                     return !givenToSecond.isEmpty();
                 });
+            }
+        }
+    }
+
+    @Test
+    void aStreamGoesOnOnceItsOwnItemIsAcknowledged() throws InterruptedException {
+        Token token = tokenFor("also");
+        try (SseReader worker = open("also", token)) {
+            String ack = ackOf(worker);
+            cluster.appendToEach(List.of("also/slow"));
+            assertThat(worker.next()).hasToString("events also/slow 1");
+            cluster.appendToEach(List.of("also/quick"));
+            assertThat(worker.next()).hasToString("events also/quick 2");
+
+            assertThat(call(ack + "{\"through\": 0, \"also\": [2]}", token)).hasToString("{\"unacknowledged\":1}");
+
+            cluster.appendToEach(List.of("also/quick"));
+            assertThat(worker.next()).hasToString("events also/quick 3");
+        }
+    }
+
+    @Test
+    void aCallerWhoseHeartbeatsStopLosesItsPartitions() throws InterruptedException {
+        Token token = tokenFor("silent");
+        HttpRequest.Builder start = secured.request(start("silent", "silent/"))
+                .header("authorization", "Bearer " + token.text())
+                .header("streamlift-heartbeats", "true");
+        try (SseReader worker = new SseReader(secured.events(start))) {
+            String ack = ackOf(worker);
+            IntSupplier held = () ->
+                    call("GET /v1/feed", token).at("/groups/0/partitions_held").asInt();
+            TestCluster.eventually("it has both partitions", () -> {
+                call(ack + "{\"through\": 0}", token);
+                return held.getAsInt() == 2;
+            });
+
+            TestCluster.eventually("its leases have expired", Duration.ofSeconds(40), () -> held.getAsInt() == 0);
+        }
+    }
+
+    @Test
+    void aLimitOfBytesSlowsTheItemsAndRefusesNoAcknowledgement() throws InterruptedException {
+        Token token = tokenFor("limited");
+        cluster.cli("token limit " + token.id() + " --bytes 20KiB").succeeded();
+        List<String> streams = TestCluster.names("limited/", 4);
+        String text = '"' + "x".repeat(50_000) + '"';
+        try (SseReader worker = open("limited", token)) {
+            String ack = ackOf(worker);
+
+            streams.forEach(stream -> cluster.blocking.append(stream, List.of(Events.json("large", text))));
+
+            for (String _ : streams) {
+                call(ack + "{\"through\": " + worker.next().id() + "}", token);
             }
         }
     }

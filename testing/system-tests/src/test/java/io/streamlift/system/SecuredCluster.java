@@ -97,10 +97,11 @@ final class SecuredCluster implements AutoCloseable {
 
     /** The lines of an answer of server-sent events. */
     Stream<String> events(String line, Token token) {
-        HttpRequest request = request(line)
-                .header("authorization", "Bearer " + token.text())
-                .header("accept", "text/event-stream")
-                .build();
+        return events(request(line).header("authorization", "Bearer " + token.text()));
+    }
+
+    Stream<String> events(HttpRequest.Builder builder) {
+        HttpRequest request = builder.header("accept", "text/event-stream").build();
         HttpResponse<Stream<String>> answer =
                 http.sendAsync(request, HttpResponse.BodyHandlers.ofLines()).join();
         assertThat(answer.statusCode()).isEqualTo(200);

@@ -167,6 +167,54 @@ class FeedTest {
     }
 
     @Test
+    void manyStreamsOfADeadNodeHoldUpNeitherTheOthersNorThoseThatReturn() {
+        List<SimStream> dead = placeMany("dead/", 1_000, "a");
+        List<SimStream> back = placeMany("back/", 20, "b");
+        SimStream live = cluster.createStreamOn("c");
+        SimFeed feed = start();
+        feed.workers().removeFirst().stop();
+        dead.forEach(each -> each.appendAndAwaitAck("dead"));
+        back.forEach(each -> each.appendAndAwaitAck("back"));
+        cluster.runFor(ofSeconds(1));
+        live.appendAndAwaitAck("live");
+        cluster.runFor(ofSeconds(1));
+        List.of("a", "b").forEach(name -> cluster.node(name).stop());
+        cluster.runFor(ofSeconds(5));
+
+        feed.addWorker();
+        cluster.runFor(ofSeconds(5));
+        assertThat(delivered()).containsExactly("live");
+
+        cluster.node("b").start();
+        cluster.runFor(ofSeconds(8));
+        assertThat(delivered()).hasSize(1 + back.size());
+    }
+
+    @Test
+    void aPartitionThatIsDownHoldsUpNoOtherAndCatchesUpAtItsReturn() {
+        List<SimStream> streams = placeMany("many/", 20, "a");
+        SimFeed feed = start(2, ofDays(1));
+        long wave = cluster.startWave(
+                WaveSpec.of(Selection.ofPrefix(feed.setting().partition(1).toString()), 1)
+                        .withOnto(List.of("b")));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
+        cluster.node("b").stop();
+
+        for (String text : List.of("first", "second")) {
+            streams.forEach(each -> each.appendAndAwaitAck(text));
+            cluster.runFor(ofSeconds(3));
+        }
+        long served = streams.stream()
+                .filter(each -> feed.setting().partitionOf(each.name()) == 0)
+                .count();
+        assertThat(delivered()).filteredOn("second"::equals).hasSize((int) served);
+
+        cluster.node("b").start();
+        cluster.runFor(ofSeconds(8));
+        assertThat(delivered()).filteredOn("second"::equals).hasSameSizeAs(streams);
+    }
+
+    @Test
     void truncationsAndDeletionsArriveThoughTheirOwnerCrashes() {
         SimStream other = cluster.createStreamOn("a");
         stream.appendAndAwaitAck("one", "two");
@@ -442,6 +490,16 @@ class FeedTest {
                 .mapToObj(i -> cluster.stream("many/" + i))
                 .toList();
         streams.forEach(each -> each.appendAndAwaitAck("old"));
+        return streams;
+    }
+
+    private List<SimStream> placeMany(String prefix, int count, String node) {
+        List<SimStream> streams = IntStream.range(0, count)
+                .mapToObj(i -> cluster.stream(prefix + i))
+                .toList();
+        streams.forEach(each -> each.appendAndAwaitAck("old"));
+        long wave = cluster.startWave(WaveSpec.of(Selection.ofPrefix(prefix), 1).withOnto(List.of(node)));
+        cluster.runUntil(() -> cluster.wave(wave).hasEnded());
         return streams;
     }
 
