@@ -87,13 +87,15 @@ final class FeedCommands {
                 tables.feed.vouches());
     }
 
-    /** The record of a stream that is deleted for good is never removed, so it must not forbid the feed for ever. */
-    private boolean hasAny(String prefix, boolean withDeleted) {
+    /** The record of a stream that is deleted for good is never removed, so it must not forbid the feed for ever. Nor may a mirror's notes of its source's groups, which have the id of no feed. */
+    private boolean hasAny(String prefix, boolean ofAnyKind) {
         boolean[] isFound = {false};
         StreamName last = null;
         do {
-            last = tables.records.scan(NameRange.ofPrefix(prefix).after(last), (_, row) -> {
-                isFound[0] = withDeleted || !row.record().retention().deleted();
+            last = tables.records.scan(NameRange.ofPrefix(prefix).after(last), (stream, row) -> {
+                boolean isNote = FeedSetting.isMadeByAFeed(stream)
+                        && stream.toString().startsWith(FeedSetting.NEVER.groupsPrefix());
+                isFound[0] = ofAnyKind || !(isNote || row.record().retention().deleted());
                 return !isFound[0];
             });
         } while (last != null && !isFound[0]);

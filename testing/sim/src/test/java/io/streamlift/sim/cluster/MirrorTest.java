@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.feed.core.LeaseEvent;
+import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -22,6 +23,7 @@ import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -225,6 +227,28 @@ class MirrorTest {
         clusters.awaitCaughtUp();
         clusters.world.runFor(ofSeconds(2));
         assertThat(clusters.report().lagMillis()).isLessThan(1_200);
+    }
+
+    @Test
+    void aGroupOfTheSourceIsToldOnThePromotedStandbyThatItHasMissedNews() {
+        TwoClusters clusters = new TwoClusters(15, ofHours(1));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        FeedProcess worker = clusters.feed.addWorker();
+        clusters.source.runUntil(clusters.feed::hasGroup);
+        worker.kill();
+        clusters.source.stream("s").appendAndAwaitAck("unhandled");
+        clusters.world.runFor(ofSeconds(1));
+        promote(clusters);
+
+        SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofHours(1)));
+        List<FeedItem> items = new ArrayList<>();
+        feed.onHandled(items::add);
+        clusters.standby.runUntil(feed::isActive);
+        feed.addWorker();
+        clusters.world.runFor(ofSeconds(5));
+
+        assertThat(items).containsExactly(new FeedItem.FellBehind(0));
     }
 
     @Test
