@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.streamlift.feed.core.GroupNames;
 import io.streamlift.feed.core.Inheritance;
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.cluster.InternalStreams;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
