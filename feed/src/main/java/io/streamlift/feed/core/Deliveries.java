@@ -34,6 +34,7 @@ final class Deliveries implements Pacer.Queue {
     private final @Nullable NoticeHandler notices;
     private final int maxSteps;
     private final Pacer pacer;
+    private final ReadWindow window;
     private final WorkerMemory memory;
     private final Tally tally;
     private final Tenure tenure;
@@ -48,6 +49,7 @@ final class Deliveries implements Pacer.Queue {
     private final Parked parked;
     private int steps;
     private int stepsOfParked;
+    private int reads;
     private boolean starting;
 
     Deliveries(WorkerContext worker, Tenure tenure, Runnable roomMade) {
@@ -57,6 +59,7 @@ final class Deliveries implements Pacer.Queue {
         notices = worker.notices();
         maxSteps = worker.maxSteps();
         pacer = worker.pacer();
+        window = worker.window();
         memory = worker.memory();
         tally = new Tally(memory, worker.feed().partitions());
         repeats = new Repeats(worker.vouches(), tally);
@@ -128,11 +131,12 @@ final class Deliveries implements Pacer.Queue {
         }
         starting = true;
         while (!tenure.hasEnded()) {
-            if (steps < allowedSteps() && !ready.isEmpty() && memory.hasRoomForStep()) {
+            if (steps < allowedSteps() && !ready.isEmpty() && hasRoomToRead(false) && memory.hasRoomForStep()) {
                 steps++;
                 new Step(ready.remove(), false).begin();
             } else if (stepsOfParked < Math.min(allowedSteps(), MAX_STEPS_OF_PARKED)
                     && parked.hasDue()
+                    && hasRoomToRead(true)
                     && memory.hasRoomForStep()) {
                 stepsOfParked++;
                 new Step(parked.removeDue(), true).begin();
@@ -141,6 +145,11 @@ final class Deliveries implements Pacer.Queue {
             }
         }
         starting = false;
+    }
+
+    /** It may always have one, so that other partitions cannot stop it. */
+    private boolean hasRoomToRead(boolean forRetry) {
+        return reads == 0 || window.hasRoom(forRetry);
     }
 
     private long allowedSteps() {
@@ -208,11 +217,19 @@ final class Deliveries implements Pacer.Queue {
         }
 
         private void read(long from, int limit, boolean backward, Consumer<Response.Page> done) {
+            ReadWindow.Read read = window.begin(driver.nowMillis());
+            reads++;
             Consumer<Response> answered = answer -> {
+                reads--;
                 if (answer instanceof Response.Page page) {
+                    window.answered(read, page.events().sizeBytes(), driver.nowMillis());
                     memory.sawPage(page.events().sizeBytes());
                     done.accept(page);
-                } else if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
+                    startSteps();
+                    return;
+                }
+                window.failed(read);
+                if (answer instanceof Response.Failure failure && failure.code() == ErrorCode.DELETED) {
                     backlog.recovered(rest, 0);
                     tellTruncation(Notice.DELETED);
                 } else if (answer instanceof Response.Failure failure
@@ -226,6 +243,8 @@ final class Deliveries implements Pacer.Queue {
                 }
             };
             Consumer<NodeList> isDown = quorum -> {
+                reads--;
+                window.failed(read);
                 downQuorum = quorum;
                 end(true);
             };

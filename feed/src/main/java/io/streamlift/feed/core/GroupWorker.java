@@ -98,7 +98,8 @@ public final class GroupWorker {
         memory = new WorkerMemory(room, group.window());
         int maxSteps = Math.max(1, group.window() / feed.partitions());
         NoticeHandler notices = application instanceof NoticeHandler own ? own : null;
-        context = new WorkerContext(driver, feed, handler, notices, maxSteps, vouches, new Pacer(driver), memory);
+        context = new WorkerContext(
+                driver, feed, handler, notices, maxSteps, vouches, new Pacer(driver), new ReadWindow(), memory);
         join = new GroupJoin(driver, feed, group, vouchesSoFar, notices != null);
         streams = new GroupStreams(driver, feed, group.name());
         self = driver.newOwner();

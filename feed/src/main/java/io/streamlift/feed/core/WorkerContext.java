@@ -17,4 +17,5 @@ record WorkerContext(
         int maxSteps,
         VouchWatch vouches,
         Pacer pacer,
+        ReadWindow window,
         WorkerMemory memory) {}
