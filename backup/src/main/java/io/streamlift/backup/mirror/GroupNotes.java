@@ -77,21 +77,24 @@ final class GroupNotes {
     private CompletableFuture<Boolean> note(List<String> groups, RegistryReply.Feed feed) {
         boolean isActive = feed.setting().isOn() && feed.awaited().isEmpty();
         var note = new Inheritance(isActive ? feed.setting().id() : 0);
-        var random = context.driver().random();
         Creations creations = new Creations(context.standby());
         return CompletableFuture.allOf(groups.stream()
-                        .map(group -> creations
-                                .create(new NewStream(
-                                        Inheritance.streamOf(group),
-                                        context.watch().factorFor(InternalStreams.FACTOR),
-                                        Retention.EVERYTHING))
-                                .thenCompose(_ -> context.standby()
-                                        .append(
-                                                Inheritance.streamOf(group),
-                                                0,
-                                                note.toEvent(new UUID(random.nextLong(), random.nextLong()))))
+                        .map(group -> write(creations, Inheritance.streamOf(group), note)
                                 .thenAccept(_ -> noted.add(group)))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(_ -> true);
+    }
+
+    private CompletableFuture<Boolean> write(Creations creations, StreamName stream, Inheritance note) {
+        var random = context.driver().random();
+        UUID id = new UUID(random.nextLong(), random.nextLong());
+        return create(creations, stream, InternalStreams.FACTOR)
+                .thenCompose(_ -> context.standby().append(stream, 0, note.toEvent(id)));
+    }
+
+    /** Only the registry knows how many nodes take new streams. A note that is lost with its disks still counts as one. */
+    private static CompletableFuture<Boolean> create(Creations creations, StreamName stream, int factor) {
+        CompletableFuture<Boolean> created = creations.create(new NewStream(stream, factor, Retention.EVERYTHING));
+        return factor == 1 ? created : created.exceptionallyCompose(_ -> create(creations, stream, factor - 1));
     }
 }

@@ -232,6 +232,7 @@ class MirrorTest {
     @Test
     void aGroupOfTheSourceIsToldOnThePromotedStandbyThatItHasMissedNews() {
         TwoClusters clusters = new TwoClusters(15, ofHours(1));
+        clusters.loseStandbyNodes(node -> node.name().equals("z"));
         var _ = clusters.newProcess().mirror("");
         clusters.awaitCaughtUp();
         FeedProcess worker = clusters.feed.addWorker();
