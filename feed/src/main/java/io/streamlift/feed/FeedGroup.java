@@ -11,6 +11,7 @@ import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -19,7 +20,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -137,17 +137,18 @@ public final class FeedGroup {
     public boolean delete() {
         FeedSetting feed = BlockingClient.await(activeFeed(client)).setting();
         Ticker timer = new Ticker(client);
-        CompletableFuture<CompletableFuture<Boolean>> deletion = new CompletableFuture<>();
+        CompletableFuture<Boolean> existed = new CompletableFuture<>();
+        Consumer<Response.Failure> failed =
+                failure -> existed.completeExceptionally(ClientHooks.exception(failure.code(), failure.message()));
         ClientHooks.onCore(
                 client,
-                core -> deletion.complete(GroupDeletion.run(timer.driverOf(core), feed, group.name(), DELETE_MILLIS)));
+                core -> new GroupDeletion(timer.driverOf(core), feed, group.name(), DELETE_MILLIS)
+                        .run(existed::complete, failed));
+        // A client that has been closed runs nothing more.
+        CompletableFuture.delayedExecutor(3 * DELETE_MILLIS, TimeUnit.MILLISECONDS)
+                .execute(() -> failed.accept(new Response.Failure(0, ErrorCode.UNKNOWN, "the client has been closed")));
         try {
-            return BlockingClient.await(deletion.thenCompose(Function.identity())
-                    .orTimeout(3 * DELETE_MILLIS, TimeUnit.MILLISECONDS)
-                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                            failure instanceof TimeoutException
-                                    ? ClientHooks.exception(ErrorCode.UNKNOWN, "the client has been closed")
-                                    : failure)));
+            return BlockingClient.await(existed);
         } finally {
             timer.stop();
         }

@@ -1,8 +1,6 @@
 package io.streamlift.feed.core;
 
-import static io.streamlift.feed.core.GroupStreams.exceptionOf;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.feed.core.GroupRecord.State;
 import io.streamlift.feed.core.GroupStreams.Head;
@@ -10,9 +8,6 @@ import io.streamlift.feed.core.LeaseSummary.Kind;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,93 +42,111 @@ final class GroupJoin {
     }
 
     /** Gives the incarnation. If it fails in a way that may pass, the caller makes another attempt. */
-    CompletableFuture<Long> attempt() {
-        return streams.head().thenCompose(head -> {
-            requireNo(head.fault());
+    Pending<Long> attempt() {
+        return streams.head().then(head -> {
             GroupRecord record = head.record();
+            if (head.fault() != null) {
+                return Pending.failed(head.fault());
+            }
             if (record != null && !group.mayCreate()) {
-                requireNo(record.isLiveAs(group.incarnation()) ? null : Failures.deleted(group.name()));
-                return completedFuture(record.incarnation());
+                return record.isLiveAs(group.incarnation()) ? Pending.of(record.incarnation()) : deleted();
             }
             return head.isIn(State.LIVE) ? joinLive(head) : settle(head);
         });
     }
 
     /** Any lease may be unavailable, and hold up only its own partition. A deletion by 0.4.0 begins with the first. */
-    private CompletableFuture<Long> joinLive(Head head) {
+    private Pending<Long> joinLive(Head head) {
         return streams.lease(0)
-                .handle((first, failure) -> failure == null && first.kind() == Kind.VACANT)
-                .thenCompose(isVacant -> isVacant
+                .map(first -> first.kind() == Kind.VACANT)
+                .orElse(ignored -> Pending.of(false))
+                .then(isVacant -> isVacant
                         ? settle(head)
-                        : completedFuture(requireNonNull(head.record()).incarnation()));
+                        : Pending.of(requireNonNull(head.record()).incarnation()));
     }
 
-    private CompletableFuture<Long> settle(Head head) {
-        return streams.leasesUnder(head).thenCompose(leases -> {
+    private Pending<Long> settle(Head head) {
+        return streams.leasesUnder(head).then(leases -> {
             if (head.isIn(State.DELETING)) {
                 return streams.finishDeletion(head, requireNonNull(head.record()), leases)
-                        .thenCompose(this::settle);
+                        .then(this::settle);
             }
-            leases.forEach(lease -> requireNo(lease.fault()));
+            for (LeaseSummary lease : leases) {
+                if (lease.fault() != null) {
+                    return Pending.failed(lease.fault());
+                }
+            }
             return head.isIn(State.CREATING) ? finishCreation(head, leases) : goByLeases(head, leases);
         });
     }
 
-    private CompletableFuture<Long> goByLeases(Head head, List<LeaseSummary> leases) {
+    private Pending<Long> goByLeases(Head head, List<LeaseSummary> leases) {
         // A slow creator's append may land after the deletion of its group.
         long deleted = head.isIn(State.DELETED) ? requireNonNull(head.record()).incarnation() : -1;
-        Predicate<LeaseSummary> isSaved = lease -> lease.kind() == Kind.SAVED && lease.incarnation() != deleted;
-        List<LeaseSummary> saved = leases.stream().filter(isSaved).toList();
-        saved.forEach(lease -> requirePrefix(lease.prefix()));
+        List<LeaseSummary> saved = leases.stream()
+                .filter(lease -> lease.kind() == Kind.SAVED && lease.incarnation() != deleted)
+                .toList();
+        for (LeaseSummary lease : saved) {
+            if (!lease.prefix().equals(group.prefix())) {
+                return Pending.failed(Failures.otherPrefix(group, lease.prefix()));
+            }
+        }
         if (saved.size() == leases.size()) {
             return adopt(head, saved);
         }
         if (!saved.isEmpty()) {
             partialSinceMillis = Math.min(partialSinceMillis, driver.nowMillis());
-            throw driver.nowMillis() - partialSinceMillis < PARTIAL_PATIENCE_MILLIS
+            return driver.nowMillis() - partialSinceMillis < PARTIAL_PATIENCE_MILLIS
                     ? streams.changed()
-                    : exceptionOf(Failures.progressGone(group.name()));
+                    : Pending.failed(Failures.progressGone(group.name()));
         }
-        requireNo(group.mayCreate() ? null : Failures.deleted(group.name()));
-        CompletableFuture<Optional<Inheritance>> inherited =
-                head.end() == 0 ? streams.inheritance() : completedFuture(Optional.empty());
-        return inherited.thenCompose(note -> create(head, leases, note.orElse(null)));
+        if (!group.mayCreate()) {
+            return deleted();
+        }
+        return head.end() > 0
+                ? create(head, leases, null)
+                : streams.inheritance().then(note -> create(head, leases, note.orElse(null)));
     }
 
-    /** A group that this cluster has inherited is owed what it had yet to handle at the source, so it takes all that the feed has. */
-    private CompletableFuture<Long> create(Head head, List<LeaseSummary> leases, @Nullable Inheritance inherited) {
+    /**
+     * A group that this cluster has inherited is owed what it had yet to handle at the source, so it takes all that the feed has. If the
+     * note cannot be marked as taken, a later feed's group of this name is only told once more.
+     */
+    private Pending<Long> create(Head head, List<LeaseSummary> leases, @Nullable Inheritance inherited) {
         boolean fromStart = group.fromStart() || inherited != null;
         boolean followsGap = inherited != null && inherited.feed() != feedId;
-        return streams.change(
-                        head, new GroupRecord(State.CREATING, driver.newOwner(), group.prefix(), fromStart, followsGap))
-                .thenCompose(changed -> inherited == null
-                        ? completedFuture(changed)
-                        : streams.takeInheritance().thenApply(ignored -> changed))
-                .thenCompose(changed -> finishCreation(changed, leases));
+        var creating = new GroupRecord(State.CREATING, driver.newOwner(), group.prefix(), fromStart, followsGap);
+        return streams.change(head, creating)
+                .then(changed -> (inherited == null ? Pending.of(0L) : streams.takeInheritance())
+                        .orElse(ignored -> Pending.of(0L))
+                        .then(ignored -> finishCreation(changed, leases)));
     }
 
     /** Gives a record to a group that 0.4.0 has made, or whose record an age limit has taken. */
-    private CompletableFuture<Long> adopt(Head head, List<LeaseSummary> leases) {
+    private Pending<Long> adopt(Head head, List<LeaseSummary> leases) {
         long incarnation = leases.stream()
                 .mapToLong(LeaseSummary::incarnation)
                 .filter(marked -> marked != GroupCheckpoint.UNMARKED)
                 .findFirst()
                 .orElseGet(driver::newOwner);
-        requireNo(group.mayCreate() || incarnation == group.incarnation() ? null : Failures.deleted(group.name()));
+        if (!group.mayCreate() && incarnation != group.incarnation()) {
+            return deleted();
+        }
         return streams.change(head, new GroupRecord(State.LIVE, incarnation, group.prefix(), false, false))
-                .thenApply(ignored -> incarnation);
+                .map(ignored -> incarnation);
     }
 
-    private CompletableFuture<Long> finishCreation(Head head, List<LeaseSummary> leases) {
+    private Pending<Long> finishCreation(Head head, List<LeaseSummary> leases) {
         GroupRecord record = requireNonNull(head.record());
-        requirePrefix(record.prefix());
+        if (!record.prefix().equals(group.prefix())) {
+            return Pending.failed(Failures.otherPrefix(group, record.prefix()));
+        }
         return streams.forEachPartition(index -> leases.get(index).belongsTo(record.incarnation())
-                        ? completedFuture(0L)
+                        ? Pending.of(0L)
                         : streams.partition(index)
-                                .thenCompose(kept ->
-                                        streams.changeLease(index, leases.get(index), firstLease(record, kept))))
-                .thenCompose(ignored -> streams.change(head, record.in(State.LIVE)))
-                .thenApply(ignored -> record.incarnation());
+                                .then(kept -> streams.changeLease(index, leases.get(index), firstLease(record, kept))))
+                .then(ignored -> streams.change(head, record.in(State.LIVE)))
+                .map(ignored -> record.incarnation());
     }
 
     private LeaseEvent firstLease(GroupRecord record, Response.Retained partition) {
@@ -149,13 +162,7 @@ final class GroupJoin {
         return new LeaseEvent(LeaseEvent.NOBODY, first.encode());
     }
 
-    private void requirePrefix(String found) {
-        requireNo(found.equals(group.prefix()) ? null : Failures.otherPrefix(group, found));
-    }
-
-    private static void requireNo(Response.@Nullable Failure failure) {
-        if (failure != null) {
-            throw exceptionOf(failure);
-        }
+    private Pending<Long> deleted() {
+        return Pending.failed(Failures.deleted(group.name()));
     }
 }

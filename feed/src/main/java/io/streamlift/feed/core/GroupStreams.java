@@ -1,9 +1,5 @@
 package io.streamlift.feed.core;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.streamlift.client.ClientHooks;
-import io.streamlift.client.StreamliftException;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -15,8 +11,6 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -24,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and changes the record and the leases of one group, for whoever creates or deletes it. Every change names the position that was
- * read, and fails as "refused" if the stream has moved on. The futures complete on the core's thread.
+ * read, and fails as "refused" if the stream has moved on.
  */
 final class GroupStreams {
     /**
@@ -49,18 +43,7 @@ final class GroupStreams {
         this.group = group;
     }
 
-    static RuntimeException exceptionOf(Response.Failure failure) {
-        return ClientHooks.exception(failure.code(), failure.message());
-    }
-
-    static Response.Failure failureOf(Throwable thrown) {
-        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-        return cause instanceof StreamliftException known
-                ? Failures.of(known.code(), String.valueOf(known.getMessage()))
-                : Failures.of(ErrorCode.INVALID, String.valueOf(cause));
-    }
-
-    CompletableFuture<Head> head() {
+    Pending<Head> head() {
         return inspect(GroupRecord.streamOf(feed, group), seen -> {
             Event last = seen.last();
             Response.Failure fault = seen.isRecovered() ? Failures.recovered(group) : null;
@@ -73,112 +56,92 @@ final class GroupStreams {
         });
     }
 
-    CompletableFuture<LeaseSummary> lease(int partition) {
+    Pending<LeaseSummary> lease(int partition) {
         return inspect(feed.groupLease(group, partition), seen -> LeaseSummary.of(seen, feed, group))
-                .exceptionally(thrown -> {
-                    Response.Failure failure = failureOf(thrown);
-                    if (failure.code() != ErrorCode.LOST && failure.code() != ErrorCode.DELETED) {
-                        throw exceptionOf(failure);
-                    }
-                    return LeaseSummary.unusable(failure);
-                });
+                .orElse(failure -> failure.code() == ErrorCode.LOST || failure.code() == ErrorCode.DELETED
+                        ? Pending.of(LeaseSummary.unusable(failure))
+                        : Pending.failed(failure));
     }
 
     /**
      * Every lease as it stood under that record. The record is read again afterwards, so that one who is slow cannot go on to change the
      * lease of a later incarnation.
      */
-    CompletableFuture<List<LeaseSummary>> leasesUnder(Head head) {
+    Pending<List<LeaseSummary>> leasesUnder(Head head) {
         return forEachPartition(this::lease)
-                .thenCompose(leases -> head().thenApply(now -> {
-                    if (now.end() != head.end()) {
-                        throw changed();
-                    }
-                    return leases;
-                }));
+                .then(leases -> head().then(now -> now.end() == head.end() ? Pending.of(leases) : changed()));
     }
 
-    CompletableFuture<Head> change(Head head, GroupRecord next) {
+    Pending<Head> change(Head head, GroupRecord next) {
         return append(GroupRecord.streamOf(feed, group), head.end(), GroupRecord.TYPE, next.encode())
-                .thenApply(end -> new Head(end, next, null));
+                .map(end -> new Head(end, next, null));
     }
 
-    CompletableFuture<Long> changeLease(int partition, LeaseSummary seen, LeaseEvent next) {
+    Pending<Long> changeLease(int partition, LeaseSummary seen, LeaseEvent next) {
         return append(feed.groupLease(group, partition), seen.end(), LeaseEvent.TYPE, next.encode());
     }
 
     /** Clears the leases, which ends workers of every release, and then says so in the record. */
-    CompletableFuture<Head> finishDeletion(Head head, GroupRecord deleting, List<LeaseSummary> leases) {
-        return forEachPartition(partition -> switch (leases.get(partition).kind()) {
-                    case SAVED, DAMAGED -> changeLease(partition, leases.get(partition), LeaseEvent.VACANT);
-                    case ABSENT, VACANT, UNUSABLE -> completedFuture(0L);
-                })
-                .thenCompose(ignored -> change(head, deleting.in(GroupRecord.State.DELETED)));
+    Pending<Head> finishDeletion(Head head, GroupRecord deleting, List<LeaseSummary> leases) {
+        return forEachPartition(partition -> leases.get(partition).needsClearing()
+                        ? changeLease(partition, leases.get(partition), LeaseEvent.VACANT)
+                        : Pending.of(0L))
+                .then(ignored -> change(head, deleting.in(GroupRecord.State.DELETED)));
     }
 
     /** A token that may not read the note was made for this cluster's own feed. */
-    CompletableFuture<Optional<Inheritance>> inheritance() {
+    Pending<Optional<Inheritance>> inheritance() {
         return inspect(Inheritance.streamOf(group), seen -> Optional.ofNullable(Inheritance.of(seen)))
-                .exceptionally(thrown -> switch (failureOf(thrown).code()) {
-                    case DENIED, DELETED -> Optional.empty();
-                    case LOST -> Optional.of(new Inheritance(0));
-                    default -> throw exceptionOf(failureOf(thrown));
+                .orElse(failure -> switch (failure.code()) {
+                    case DENIED, DELETED -> Pending.of(Optional.empty());
+                    case LOST -> Pending.of(Optional.of(new Inheritance(0)));
+                    default -> Pending.failed(failure);
                 });
     }
 
-    /** If this fails, a later feed's group of this name is told once more that it has missed news. */
-    CompletableFuture<Boolean> takeInheritance() {
-        return append(Inheritance.streamOf(group), Request.ANY_POSITION, Inheritance.TAKEN_TYPE, new byte[0])
-                .handle((end, thrown) -> thrown == null);
+    Pending<Long> takeInheritance() {
+        return append(Inheritance.streamOf(group), Request.ANY_POSITION, Inheritance.TAKEN_TYPE, new byte[0]);
     }
 
-    CompletableFuture<Response.Retained> partition(int index) {
-        CompletableFuture<Response> answer = new CompletableFuture<>();
+    Pending<Response.Retained> partition(int index) {
+        Pending<Response> answer = new Pending<>();
         driver.client()
                 .retain(
                         feed.partition(index),
                         Request.ANY_POSITION,
                         RetentionChange.NONE,
                         StreamEnd.TIMEOUT_MILLIS,
-                        answer::complete);
-        return answer.thenApply(response -> require(response, Response.Retained.class));
+                        answer::succeed);
+        return answer.then(response -> expect(Response.Retained.class, response));
     }
 
-    <T> CompletableFuture<List<T>> forEachPartition(IntFunction<CompletableFuture<T>> step) {
-        List<CompletableFuture<T>> steps =
-                IntStream.range(0, feed.partitions()).mapToObj(step).toList();
-        return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new))
-                .thenApply(
-                        ignored -> steps.stream().map(CompletableFuture::join).toList());
+    <T> Pending<List<T>> forEachPartition(IntFunction<Pending<T>> step) {
+        return Pending.all(IntStream.range(0, feed.partitions()).mapToObj(step).toList());
     }
 
-    private <T> CompletableFuture<T> inspect(StreamName stream, Function<StreamEnd, T> summarize) {
-        CompletableFuture<T> summary = new CompletableFuture<>();
-        StreamEnd.inspect(
-                driver,
-                stream,
-                seen -> summary.complete(summarize.apply(seen)),
-                failure -> summary.completeExceptionally(exceptionOf(failure)));
+    <T> Pending<T> changed() {
+        return Pending.failed(Failures.of(ErrorCode.REFUSED, "the group '" + group + "' is being changed"));
+    }
+
+    private <T> Pending<T> inspect(StreamName stream, Function<StreamEnd, T> summarize) {
+        Pending<T> summary = new Pending<>();
+        StreamEnd.inspect(driver, stream, seen -> summary.succeed(summarize.apply(seen)), summary::fail);
         return summary;
     }
 
     /** Gives the stream's new end. */
-    private CompletableFuture<Long> append(StreamName stream, long end, String type, byte[] data) {
-        CompletableFuture<Response> answer = new CompletableFuture<>();
+    private Pending<Long> append(StreamName stream, long end, String type, byte[] data) {
+        Pending<Response> answer = new Pending<>();
         EventBlock events = EventBlock.of(List.of(driver.event(type, data)));
-        driver.client().append(stream, end, events, StreamEnd.TIMEOUT_MILLIS, answer::complete);
-        return answer.thenApply(
-                response -> require(response, Response.Appended.class).nextPosition());
+        driver.client().append(stream, end, events, StreamEnd.TIMEOUT_MILLIS, answer::succeed);
+        return answer.then(response -> expect(Response.Appended.class, response))
+                .map(Response.Appended::nextPosition);
     }
 
-    private <T extends Response> T require(Response response, Class<T> kind) {
+    private <T extends Response> Pending<T> expect(Class<T> kind, Response response) {
         if (kind.isInstance(response)) {
-            return kind.cast(response);
+            return Pending.of(kind.cast(response));
         }
-        throw response instanceof Response.Failure failure ? exceptionOf(failure) : changed();
-    }
-
-    RuntimeException changed() {
-        return ClientHooks.exception(ErrorCode.REFUSED, "the group '" + group + "' is being changed");
+        return response instanceof Response.Failure failure ? Pending.failed(failure) : changed();
     }
 }

@@ -184,13 +184,9 @@ public final class GroupWorker {
 
     private void attemptJoin() {
         joinDueMillis = Long.MAX_VALUE;
-        var unused = join.attempt().whenComplete((joined, thrown) -> {
-            if (thrown == null) {
-                joined(joined);
-            } else {
-                joinDueMillis = driver.nowMillis() + JOIN_AGAIN_MILLIS;
-                failUnlessPassing(GroupStreams.failureOf(thrown));
-            }
+        join.attempt().whenDone(this::joined, failure -> {
+            joinDueMillis = driver.nowMillis() + JOIN_AGAIN_MILLIS;
+            failUnlessPassing(failure);
         });
     }
 
@@ -209,15 +205,15 @@ public final class GroupWorker {
 
     /** The leases nearly always show a deletion first, but one that fails halfway may have reached none of them. */
     private void checkRecord() {
-        var unused = streams.head().whenComplete((head, thrown) -> {
-            if (thrown != null) {
-                failUnlessPassing(GroupStreams.failureOf(thrown));
-            } else if (head.fault() != null) {
-                handler.failed(head.fault());
-            } else if (head.record() != null && !head.record().isLiveAs(incarnation)) {
-                handler.failed(Failures.deleted(group.name()));
-            }
-        });
+        streams.head().whenDone(this::takeRecord, this::failUnlessPassing);
+    }
+
+    private void takeRecord(GroupStreams.Head head) {
+        if (head.fault() != null) {
+            handler.failed(head.fault());
+        } else if (head.record() != null && !head.record().isLiveAs(incarnation)) {
+            handler.failed(Failures.deleted(group.name()));
+        }
     }
 
     private void failUnlessPassing(Response.Failure failure) {

@@ -57,6 +57,10 @@ record LeaseSummary(Kind kind, long end, long incarnation, String prefix, Respon
         return new LeaseSummary(kind, end, GroupCheckpoint.UNMARKED, "", fault);
     }
 
+    boolean needsClearing() {
+        return kind == Kind.SAVED || kind == Kind.DAMAGED;
+    }
+
     /** A checkpoint that a worker of 0.4.0 has saved counts for whichever group there is. */
     boolean belongsTo(long group) {
         return kind == Kind.SAVED && (incarnation == group || incarnation == GroupCheckpoint.UNMARKED);

@@ -2,7 +2,6 @@ package io.streamlift.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.ScheduledFuture;
-import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.feed.FeedWorker;
 import io.streamlift.feed.core.GroupWorker;
@@ -12,7 +11,6 @@ import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.access.Quota;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
-import io.streamlift.protocol.client.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -138,7 +136,7 @@ final class SseWorker {
     private CompletableFuture<Boolean> hand(FeedItem item) {
         // The node has read it with every right, and by a checkpoint that the caller can write.
         if (item instanceof FeedItem.OfStream about && !asked.caller().may(Right.READ, about.stream())) {
-            throw ClientHooks.exception(ErrorCode.DENIED, "the group names a stream that this token may not read");
+            throw ApiException.forbidden("the group names a stream that this token may not read");
         }
         FeedItemText text = FeedItemText.of(item);
         CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
@@ -183,10 +181,12 @@ final class SseWorker {
     }
 
     private static ApiException errorOf(@Nullable Throwable failure) {
-        return (failure instanceof CompletionException ? failure.getCause() : failure)
-                        instanceof StreamliftException known
-                ? ApiException.of(known, false)
-                : ApiException.refused("the worker has ended" + (failure == null ? "" : ": " + failure));
+        return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+            case ApiException own -> own;
+            case StreamliftException known -> ApiException.of(known, false);
+            case null, default ->
+                ApiException.refused("the worker has ended" + (failure == null ? "" : ": " + failure));
+        };
     }
 
     private void fail(ApiException why) {

@@ -12,7 +12,6 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.sim.world.Dice;
 import java.time.Duration;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -51,18 +50,19 @@ public final class FeedProcess {
         return process;
     }
 
-    /** It deletes the group, unless it is killed first. */
+    /** It deletes the group, unless it is killed first. The outcome is whether the group existed, or the failure. */
     static FeedProcess deleter(
-            SimulatedCluster cluster, String name, FeedSetting feed, Dice dice, BiConsumer<Boolean, Throwable> done) {
+            SimulatedCluster cluster, String name, FeedSetting feed, Dice dice, Consumer<Object> done) {
         FeedProcess process = new FeedProcess(cluster, name);
         Driver driver = process.client.driver(dice.anyLong());
-        process.run(() -> {
-            var _ = GroupDeletion.run(driver, feed, SimFeed.GROUP.name(), DELETE_MILLIS)
-                    .whenComplete((existed, failure) -> process.run(() -> {
-                        process.kill();
-                        done.accept(existed, failure);
-                    }));
-        });
+        Consumer<Object> ended = outcome -> {
+            if (process.alive) {
+                process.kill();
+                done.accept(outcome);
+            }
+        };
+        process.run(() ->
+                new GroupDeletion(driver, feed, SimFeed.GROUP.name(), DELETE_MILLIS).run(ended::accept, ended::accept));
         return process;
     }
 

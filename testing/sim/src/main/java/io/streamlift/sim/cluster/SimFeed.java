@@ -3,7 +3,6 @@ package io.streamlift.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.streamlift.client.StreamliftException;
 import io.streamlift.client.core.ClientCore;
 import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.NoticeEvents;
@@ -174,12 +173,11 @@ public final class SimFeed {
         deletions++;
         cluster.count("feed_group_deletions");
         String name = "deleter" + setting.id() + "." + ++processes;
-        deleters.add(FeedProcess.deleter(cluster, name, setting, dice.fork(), (existed, thrown) -> {
-            boolean hadNoEffect = thrown == null
-                    ? !existed
-                    : thrown instanceof StreamliftException known && known.code() != ErrorCode.UNKNOWN;
+        deleters.add(FeedProcess.deleter(cluster, name, setting, dice.fork(), result -> {
+            boolean hadNoEffect =
+                    result instanceof Response.Failure why ? why.code() != ErrorCode.UNKNOWN : result.equals(false);
             deletions -= hadNoEffect ? 1 : 0;
-            outcome.accept(thrown == null ? existed : thrown);
+            outcome.accept(result);
         }));
         return deleters.getLast();
     }

@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.streamlift.client.StreamliftException;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.feed.core.GroupCheckpoint;
 import io.streamlift.feed.core.GroupRecord;
@@ -18,6 +17,7 @@ import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.Notice;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -92,7 +92,7 @@ class FeedGroupLifeTest {
 
         assertThat(delete(feed))
                 .isInstanceOfSatisfying(
-                        StreamliftException.class,
+                        Response.Failure.class,
                         failure -> assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED));
 
         cluster.node("b").start();
