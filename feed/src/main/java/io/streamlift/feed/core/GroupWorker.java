@@ -98,7 +98,8 @@ public final class GroupWorker {
         memory = new WorkerMemory(room, group.window());
         int maxSteps = Math.max(1, group.window() / feed.partitions());
         NoticeHandler notices = application instanceof NoticeHandler own ? own : null;
-        context = new WorkerContext(driver, feed, handler, notices, maxSteps, vouches, new Pacer(driver), memory);
+        context = new WorkerContext(
+                driver, feed, handler, notices, maxSteps, vouches, new Pacer(driver), new ReadWindow(), memory);
         join = new GroupJoin(driver, feed, group, vouchesSoFar, notices != null);
         streams = new GroupStreams(driver, feed, group.name());
         self = driver.newOwner();
@@ -183,13 +184,9 @@ public final class GroupWorker {
 
     private void attemptJoin() {
         joinDueMillis = Long.MAX_VALUE;
-        var unused = join.attempt().whenComplete((joined, thrown) -> {
-            if (thrown == null) {
-                joined(joined);
-            } else {
-                joinDueMillis = driver.nowMillis() + JOIN_AGAIN_MILLIS;
-                failUnlessPassing(GroupStreams.failureOf(thrown));
-            }
+        join.attempt().whenDone(this::joined, failure -> {
+            joinDueMillis = driver.nowMillis() + JOIN_AGAIN_MILLIS;
+            failUnlessPassing(failure);
         });
     }
 
@@ -208,15 +205,15 @@ public final class GroupWorker {
 
     /** The leases nearly always show a deletion first, but one that fails halfway may have reached none of them. */
     private void checkRecord() {
-        var unused = streams.head().whenComplete((head, thrown) -> {
-            if (thrown != null) {
-                failUnlessPassing(GroupStreams.failureOf(thrown));
-            } else if (head.fault() != null) {
-                handler.failed(head.fault());
-            } else if (head.record() != null && !head.record().isLiveAs(incarnation)) {
-                handler.failed(Failures.deleted(group.name()));
-            }
-        });
+        streams.head().whenDone(this::takeRecord, this::failUnlessPassing);
+    }
+
+    private void takeRecord(GroupStreams.Head head) {
+        if (head.fault() != null) {
+            handler.failed(head.fault());
+        } else if (head.record() != null && !head.record().isLiveAs(incarnation)) {
+            handler.failed(Failures.deleted(group.name()));
+        }
     }
 
     private void failUnlessPassing(Response.Failure failure) {
