@@ -116,6 +116,7 @@ public final class InventoryReader {
                 state.hasLeft() || record.lists(head.node()),
                 state.promised().joint() && state.promised().epoch() == record.epoch(),
                 false,
-                state.waitsFor().contains(head.node()), state.owedFactor());
+                state.waitsFor().contains(head.node()),
+                state.owedFactor());
     }
 }

@@ -63,7 +63,8 @@ public record Inventory(
             boolean promisedJoint = in.bool();
             // Release 0.4.0 wrote only the lowest bit.
             int last = in.u8();
-            return new Entry(stream, record, copy != 0, promisedJoint, (last & 1) != 0, copy == AWAITS_STAYERS, last >> 1);
+            return new Entry(
+                    stream, record, copy != 0, promisedJoint, (last & 1) != 0, copy == AWAITS_STAYERS, last >> 1);
         }
 
         public void write(WireWriter out) {
