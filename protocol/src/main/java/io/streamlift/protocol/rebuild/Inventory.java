@@ -51,7 +51,8 @@ public record Inventory(
             boolean holdsCopy,
             boolean promisedJoint,
             boolean damaged,
-            boolean awaitsStayers, int owedFactor) {
+            boolean awaitsStayers,
+            int owedFactor) {
         /** Stands for {@link #holdsCopy}, which such a replica does, so that the fourth release can read the entry. */
         private static final int AWAITS_STAYERS = 2;
 
@@ -62,7 +63,8 @@ public record Inventory(
             boolean promisedJoint = in.bool();
             // The fourth release wrote only the lowest bit.
             int last = in.u8();
-            return new Entry(stream, record, copy != 0, promisedJoint, (last & 1) != 0, copy == AWAITS_STAYERS, last >> 1);
+            return new Entry(
+                    stream, record, copy != 0, promisedJoint, (last & 1) != 0, copy == AWAITS_STAYERS, last >> 1);
         }
 
         public void write(WireWriter out) {

@@ -227,7 +227,8 @@ class RebuildCommandsTest {
                 NodeList.EMPTY,
                 false,
                 List.of());
-        return new Listing<>("n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false, false, 0)));
+        return new Listing<>(
+                "n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false, false, 0)));
     }
 
     private static NodeRequest.Boot boot(int node, long position) {

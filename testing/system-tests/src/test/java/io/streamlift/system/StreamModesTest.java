@@ -95,7 +95,9 @@ class StreamModesTest {
             Process mirror = startMirror(source, standby);
             try {
                 if (mode == Mode.RESTORING) {
-                    eventually("the stream is named", () -> standby.cli("mirror status").out().contains(UNFINISHED));
+                    eventually(
+                            "the stream is named",
+                            () -> standby.cli("mirror status").out().contains(UNFINISHED));
                     assertThat(standby.cli("mirror status").exitCode()).isNotZero();
                     source.cli("backup restore " + dir.resolve("whole")).succeeded();
                 }
@@ -168,7 +170,9 @@ class StreamModesTest {
     private static Process startMirror(TestCluster source, TestCluster standby) throws IOException {
         source.cli("feed enable --partitions 1").succeeded();
         String line = "mirror run --from-dir " + source.local.dir() + " --to-dir " + standby.local.dir();
-        return Cli.java("io.streamlift.cli.Main", line.split(" ", -1)).inheritIO().start();
+        return Cli.java("io.streamlift.cli.Main", line.split(" ", -1))
+                .inheritIO()
+                .start();
     }
 
     private static void awaitCurrent(TestCluster standby) throws InterruptedException {
