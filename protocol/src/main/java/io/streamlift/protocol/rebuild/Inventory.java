@@ -61,7 +61,7 @@ public record Inventory(
             StreamRecord record = StreamRecord.read(in);
             int copy = in.u8();
             boolean promisedJoint = in.bool();
-            // The fourth release wrote only the lowest bit.
+            // Release 0.4.0 wrote only the lowest bit.
             int last = in.u8();
             return new Entry(
                     stream, record, copy != 0, promisedJoint, (last & 1) != 0, copy == AWAITS_STAYERS, last >> 1);
