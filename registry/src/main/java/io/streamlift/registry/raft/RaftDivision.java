@@ -204,7 +204,12 @@ public final class RaftDivision implements AutoCloseable {
     }
 
     public boolean isLeader() {
-        return isAlive() && division.getInfo().isLeaderReady() && !rounds.mustGiveWay(division);
+        return isAlive() && division.getInfo().isLeaderReady() && !mustGiveWay();
+    }
+
+    /** Whether, as the leader, it has fallen silent so that another is elected. */
+    boolean mustGiveWay() {
+        return rounds.mustGiveWay(division);
     }
 
     /** Under an id that its log did not name at the start, Ratis gives no vote until a leader has treated it as a voter. */

@@ -287,11 +287,11 @@ class ReplicatedRegistryTest {
             RaftDivision b = start(1, VoteWatermark.NONE).raft();
             start(2, VoteWatermark.NONE);
             await(() -> b.nextIndex() > 0);
-            long term = a.term();
 
-            Thread.sleep(16_000);
-
-            assertThat(a.term()).isEqualTo(term);
+            for (int look = 0; look < 160; look++) {
+                assertThat(a.mustGiveWay()).isFalse();
+                Thread.sleep(100);
+            }
         } finally {
             healed.complete(null);
             CodeInjectionForTesting.remove(LOG_WRITER);
