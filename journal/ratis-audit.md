@@ -33,10 +33,12 @@ Each row has a test in `RatisGuardsTest` that fails without the fix, unless it n
 | A snapshot's chunk that comes out of turn is counted as open for ever. | The same. | `LogWriter` refuses it first. |
 | A refused chunk of a deposed leader still sets the voters. | A member counts majorities among outdated voters. | `LogWriter` removes them from it. |
 | A close applies all that is committed. | A starved member passes the 30 s that a close may take. | The rest is left to the next start. |
+| It swaps in a received snapshot with two renames. | A kill between them leaves a purged log and no snapshot. | A start moves the old snapshots back. The test is in `ReplicatedRegistryTest`. |
+| It finds damage in a closed segment only when it reads that again. | A follower that needs the segment stays behind until it is purged. | The leader sends a snapshot instead, if it has one that reaches so far. The test is in `ReplicatedRegistryTest`. |
 
-The two rows about open messages mattered less while `ElectionTimer` ignored that count. Deleting it made them our problem.
+The last two were leads of an outside tester, a model. The two rows about open messages mattered less while `ElectionTimer` ignored that count. Deleting it made them our problem.
 
-`MemberRejoin` also acted on what it had seen before a probe of up to 8 s, and could restart a leader that was elected meanwhile. It now looks again. That has no test.
+`MemberRejoin` also acted on what it had seen before a probe of up to 8 s, and could restart a leader that was elected meanwhile. It now looks again. A suspension could likewise invite a member that had been removed a moment before, and now checks the voters again. Neither has a test.
 
 **Left open.**
 

@@ -146,10 +146,28 @@ final class FollowerAppender extends LogAppenderBase {
         if (isBlank || next < getRaftLog().getStartIndex() || (next > 0 && previous == null)) {
             sendSnapshot();
         } else if (aligned && batch == null && next < getRaftLog().getNextIndex()) {
-            batch = send(previous, Logs.batchFrom(getRaftLog(), next));
+            sendBatch(previous, next);
         } else if (heartbeat == null && isHeartbeatDue()) {
             heartbeat = send(previous, List.of());
         }
+    }
+
+    /** A segment that has left the cache may have been damaged since. A snapshot gets the follower past it. */
+    private void sendBatch(@Nullable TermIndex previous, long next)
+            throws IOException, ExecutionException, InterruptedException {
+        List<LogEntryProto> entries;
+        try {
+            entries = Logs.batchFrom(getRaftLog(), next);
+        } catch (IOException unreadable) {
+            SnapshotInfo snapshot = machine.getLatestSnapshot();
+            if (!isRunning() || snapshot == null || snapshot.getIndex() < next) {
+                throw unreadable;
+            }
+            LOG.warn("cannot read the log from entry {} on: {}", next, unreadable.getMessage());
+            sendSnapshot();
+            return;
+        }
+        batch = send(previous, entries);
     }
 
     /**

@@ -57,10 +57,28 @@ final class Snapshots implements StateMachineStorage {
     @Override
     public void init(RaftStorage storage) throws IOException {
         directory = storage.getStorageDir().getStateMachineDir().toPath().toAbsolutePath();
+        endInterruptedSwap(directory);
         Files.createDirectories(directory);
         incoming = storage.getStorageDir().getTmpDir().toPath();
         FileUtils.deleteFully(incoming);
         rescan();
+    }
+
+    /** Ratis moves the old snapshots aside, and only then moves a received one into their place. The log may need the old ones. */
+    private static void endInterruptedSwap(Path directory) throws IOException {
+        List<Path> aside;
+        try (Stream<Path> siblings = Files.list(requireNonNull(directory.getParent()))) {
+            aside = siblings.filter(path -> path.getFileName().toString().startsWith(directory.getFileName() + ".tmp"))
+                    .sorted()
+                    .toList();
+        }
+        for (Path old : aside.reversed()) {
+            if (Files.notExists(directory)) {
+                Files.move(old, directory, StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                FileUtils.deleteFully(old);
+            }
+        }
     }
 
     @Override

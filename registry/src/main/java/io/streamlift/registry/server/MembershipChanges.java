@@ -199,13 +199,19 @@ final class MembershipChanges {
             return;
         }
         String name = silent.get().name();
-        var _ = alone(() -> registry.serve(new AdminRequest.AddMember(name)).thenComposeAsync(invited -> {
-            if (!(invited instanceof Done)) {
-                return reply(invited);
+        var _ = alone(() -> {
+            if (!raft.voters().equals(voters)) {
+                // It may have just been removed, and must not be invited again.
+                return reply(new Unavailable("the voters have changed"));
             }
-            LOG.warn("member '{}' is silent, and loses its vote until it is back", name);
-            return change(voters, staying, invited);
-        }));
+            return registry.serve(new AdminRequest.AddMember(name)).thenComposeAsync(invited -> {
+                if (!(invited instanceof Done)) {
+                    return reply(invited);
+                }
+                LOG.warn("member '{}' is silent, and loses its vote until it is back", name);
+                return change(voters, staying, invited);
+            });
+        });
     }
 
     /** Voters that were dropped on the operator's word count as suspended: they show as down, and may join again. */

@@ -11,8 +11,10 @@ import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.MemberState;
 import io.streamlift.registry.wire.Peer;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class ReplicatedRegistryTest {
     private static final UUID GROUP = new UUID(1, 1);
+    private static final int SNAPSHOT_ENTRIES = 400;
 
     /** Ratis's hook at the start of the thread that writes its log. */
     private static final String LOG_WRITER = "SegmentedRaftLogWorker.runWorker";
@@ -62,7 +65,7 @@ class ReplicatedRegistryTest {
 
     private ReplicatedRegistry start(int index, VoteWatermark floor) throws IOException {
         Peer peer = PEERS.get(index);
-        RaftSetup setup = new RaftSetup(root.resolve(peer.name()), GROUP, peer.id(), PEERS, floor, 1000, 1);
+        RaftSetup setup = new RaftSetup(root.resolve(peer.name()), GROUP, peer.id(), PEERS, floor, SNAPSHOT_ENTRIES, 1);
         ReplicatedRegistry member =
                 new ReplicatedRegistry(setup, (to, message) -> carry(peer.address(), to, message), (_, _) -> {});
         byAddress.put(peer.address(), member);
@@ -295,6 +298,60 @@ class ReplicatedRegistryTest {
         } finally {
             healed.complete(null);
             CodeInjectionForTesting.remove(LOG_WRITER);
+        }
+    }
+
+    @Test
+    void aFollowerGetsPastASegmentThatItsLeaderCannotRead() throws Exception {
+        ReplicatedRegistry leader = startWithLeaderA();
+        commitUpTo(leader, SNAPSHOT_ENTRIES - 80);
+        requireNonNull(byAddress.remove("c:1")).close();
+        // Each term has a segment of its own, and a start caches only the last three.
+        for (int term = 0; term < 4; term++) {
+            leader = restartLeaderA();
+        }
+        commitUpTo(leader, SNAPSHOT_ENTRIES + 10);
+        leader = restartLeaderA();
+        long goal = leader.raft().appliedIndex();
+        for (File segment :
+                RaftSetup.currentDirectory(root.resolve("a"), GROUP).toFile().listFiles()) {
+            if (segment.getName().matches("log_[0-9]+-[0-9]+")) {
+                Files.write(segment.toPath(), new byte[0]);
+            }
+        }
+
+        RaftDivision follower = start(2, VoteWatermark.NONE).raft();
+
+        // Commands bring the next snapshot, in case the last does not reach past the damage.
+        while (follower.appliedIndex() < goal) {
+            var _ = status(leader);
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void aMemberThatWasKilledAsItSwappedItsSnapshotsKeepsTheOldOnes() throws Exception {
+        ReplicatedRegistry leader = startWithLeaderA();
+        commitUpTo(leader, SNAPSHOT_ENTRIES);
+        Path snapshots = RaftSetup.currentDirectory(root.resolve("a"), GROUP).resolveSibling("sm");
+        await(() -> snapshots.toFile().list().length > 0);
+        stop();
+        byAddress.clear();
+        Files.move(snapshots, snapshots.resolveSibling("sm.tmp20270110-150000_000"));
+
+        assertThat(start(0, VoteWatermark.NONE).raft().appliedIndex()).isPositive();
+    }
+
+    private ReplicatedRegistry restartLeaderA() throws Exception {
+        requireNonNull(byAddress.remove("a:1")).close();
+        ReplicatedRegistry a = start(0, VoteWatermark.NONE);
+        await(() -> status(a) instanceof RegistryReply.Cluster);
+        return a;
+    }
+
+    private static void commitUpTo(ReplicatedRegistry leader, long index) {
+        while (leader.raft().appliedIndex() < index) {
+            var _ = status(leader);
         }
     }
 
