@@ -5,6 +5,7 @@ import io.streamlift.backup.format.GenerationWriter;
 import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.Source;
 import io.streamlift.cli.session.Output;
+import io.streamlift.cli.session.Revocations;
 import io.streamlift.cli.stream.OldDirectory;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.Identity;
@@ -79,6 +80,10 @@ final class SalvageCommand implements Callable<Integer> {
                             report.progress(),
                             gap)
                     .writeTo(writer);
+            writer.setSettings(writer.earlierSettings()
+                    .withRevocations(dataDirectories.stream()
+                            .flatMap(directory -> Revocations.in(directory, output).stream())
+                            .toList()));
             writer.finish(begunMillis, true, gaps);
             return report.finish("Salvaged");
         } finally {

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -62,6 +63,11 @@ public final class Authenticator {
         audit = new AuditQueue(registry);
     }
 
+    /** The listener is given each newer table of tokens, with those that are revoked. It must not block. */
+    public void onNewTokens(Consumer<List<TokenInfo>> listener) {
+        tokens.onNewTable(listener);
+    }
+
     /** The gate of a node that is not secured. */
     public static Authenticator open() {
         return new Authenticator(
@@ -114,6 +120,8 @@ public final class Authenticator {
         return registry.apply(request).thenApply(reply -> {
             if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
                 tokens.heardOf(pulse.tokensVersion(), askedMillis);
+            } else if (reply instanceof RegistryReply.Time time) {
+                tokens.heardTime(time.wallMillis());
             }
             return reply;
         });
@@ -253,7 +261,11 @@ public final class Authenticator {
             } else {
                 // A recovery is for the admin of the whole cluster, which this caller is not.
                 boolean recovers = request instanceof Request.Restore || request instanceof Request.ReadCopy;
-                StreamName stream = request instanceof Request.ForStream about && !recovers ? about.stream() : null;
+                StreamName stream = switch (request) {
+                    case Request.ForStream about when !recovers -> about.stream();
+                    case Request.AskFeedLag ask -> ask.feed().partition(0);
+                    default -> null;
+                };
                 // A diagnosis asks each node how far its copy has come.
                 if (stream != null
                         && (caller.may(needed, stream)
@@ -319,6 +331,7 @@ public final class Authenticator {
             case Request.Read _, Request.Subscribe _, Request.Credit _, Request.Unsubscribe _, Request.Inspect _ ->
                 Right.READ;
             case Request.Retain retain when retain.ifEpoch() == Request.Retain.ONLY_ASK -> Right.READ;
+            case Request.AskFeedLag _ -> Right.READ;
             case Request.Ping _, Request.FetchView _, Request.Deadline _ -> null;
             default -> Right.ADMIN;
         };

@@ -184,7 +184,7 @@ public final class RecoveryPlan<T> {
         top = highest;
         freedBelow = floor;
         Point last = last();
-        firstKept = Math.max(floor, record.retention().firstKept(last.position()));
+        firstKept = Math.max(floor, record.firstKept(last.position()));
         endHidden = !record.retention().deleted() && offered.stream().anyMatch(this::mayHideTheEnd);
         shares = last.position() > firstKept ? earliestRun() : goneEvents();
         firstPosition = shares.isEmpty() ? firstKept : Math.max(firstKept, start());
@@ -263,7 +263,7 @@ public final class RecoveryPlan<T> {
     }
 
     /** The highest expiry position that any copy has. */
-    long expiredBelow() {
+    public long expiredBelow() {
         return copies.stream()
                 .mapToLong(copy -> copy.source.notes().expiredBelow(record.retention()))
                 .reduce(0, Math::max);

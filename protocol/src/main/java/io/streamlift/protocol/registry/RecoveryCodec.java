@@ -1,6 +1,7 @@
 package io.streamlift.protocol.registry;
 
 import io.streamlift.protocol.cluster.ForcedRecovery;
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest.ConfirmReset;
 import io.streamlift.protocol.registry.AdminRequest.GetRecoveryWait;
 import io.streamlift.protocol.registry.AdminRequest.GetWitnessedPosition;
@@ -44,6 +45,14 @@ final class RecoveryCodec {
                     writeChecked(checked, out);
                     out.fixed32(checked.endBoot());
                     checked.actor().write(out);
+                });
+        codec.add(
+                21,
+                AdminRequest.MergeLateRecord.class,
+                in -> new AdminRequest.MergeLateRecord(StreamName.read(in), StreamRecord.read(in)),
+                (merge, out) -> {
+                    merge.stream().write(out);
+                    merge.found().write(out);
                 });
         codec.add(
                 161,

@@ -147,7 +147,7 @@ final class Service {
             case AdminRequest.SetMaintenance _ -> "a node can be put into maintenance";
             case AdminRequest.RestoreToken _ -> "tokens can be restored";
             case AdminRequest.LimitToken _ -> "tokens can be limited";
-            case AdminRequest.MarkSalvage _ -> "a salvage's restore can be marked";
+            case AdminRequest.MarkSalvage _ -> "a running restore can be marked";
             case AdminRequest.CreateStreams(var streams)
             when streams.stream().anyMatch(each -> each.recovery().isStandby()) -> "a cluster can be a standby";
             default -> null;
@@ -160,6 +160,10 @@ final class Service {
             case NodeRequest.Change change
             when change.changes().stream().anyMatch(RecordChange.MarkCommitted.class::isInstance) ->
                 "the end of an exclusion is recorded";
+            case NodeRequest.Change change
+            when change.changes().stream().anyMatch(RecordChange.CreateForSubscriber.class::isInstance) ->
+                "a subscriber's creation can be told apart";
+            case AdminRequest.MergeLateRecord _ -> "a rebuilt registry takes a late record";
             default -> null;
         };
     }

@@ -23,12 +23,21 @@ import tools.jackson.core.JsonGenerator;
 record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
     private static final Duration DEADLINE = Duration.ofSeconds(4);
 
+    /** These are headers because nodes of 0.4.0 refuse a field or a parameter that they do not know. */
+    private static final String INCARNATION = "streamlift-incarnation";
+
+    private static final String HEARTBEATS = "streamlift-heartbeats";
+
+    private static final int MAX_ALSO = 1_000;
+
+    private record Acknowledged(long through, List<Long> also) {}
+
     private record Wanted(String prefix, boolean fromStart) {}
 
     CompletableFuture<Reply> status() {
         StreamliftClient asker = request.requester().forQuestions(client.withDeadline(DEADLINE));
         return feedOf(asker)
-                .thenCompose(feed -> GroupStatus.all(asker, feed.setting(), mayKnow(feed.setting()))
+                .thenCompose(feed -> groupsKnownTo(caller, asker, feed.setting())
                         .thenApplyAsync(groups -> Reply.json(out -> write(feed, groups, out)), request.thread()));
     }
 
@@ -41,20 +50,23 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
         request.traffic().refuseIfCutOff();
         return feedOf(client.withDeadline(DEADLINE)).thenApply(feed -> {
             if (!feed.setting().isOn()) {
-                throw ApiException.notFound("the feed is off. Run `streamlift feed enable`");
+                throw request.header(INCARNATION).isEmpty()
+                        ? ApiException.notFound("the feed is off. Run `streamlift feed enable`")
+                        : ApiException.deleted("the feed has been disabled");
             }
             caller.require(Right.APPEND, feed.setting().leasesPrefix(name));
-            return new Reply.Worker(client, caller, feed, group);
+            return new Reply.Worker(
+                    client, caller, feed, group, request.header(HEARTBEATS).equals("true"));
         });
     }
 
     CompletableFuture<Reply> acknowledge(String id) {
-        long through = Json.parse(request.body(), FeedRoutes::readThrough);
+        Acknowledged items = Json.parse(request.body(), FeedRoutes::readAcknowledged);
         SseWorker worker = request.traffic().feedWorkers.get(id);
         if (worker == null || !worker.belongsTo(caller)) {
             throw SseWorker.notFound();
         }
-        return worker.acknowledge(through)
+        return worker.acknowledge(items.through(), items.also())
                 .thenApply(left -> Reply.json(out -> out.writeNumberProperty("unacknowledged", left)));
     }
 
@@ -73,15 +85,21 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
                 && known.code() == ErrorCode.INVALID;
     }
 
-    private Predicate<String> mayKnow(FeedSetting feed) {
-        return group -> caller.isClusterOperator()
+    /** The one way in which a node tells of groups. Another tenant's are not even read. */
+    static CompletableFuture<List<GroupStatus>> groupsKnownTo(Caller caller, StreamliftClient asker, FeedSetting feed) {
+        Predicate<String> mayKnow = group -> caller.isClusterOperator()
                 || caller.may(Right.READ, feed.leasesPrefix(group))
                 || caller.may(Right.APPEND, feed.leasesPrefix(group));
+        return GroupStatus.all(asker, feed, mayKnow);
     }
 
     private FeedGroup groupOf(String name, Wanted wanted) {
         try {
             FeedGroup group = FeedGroup.of(client, name).prefix(wanted.prefix());
+            String incarnation = request.header(INCARNATION);
+            if (!incarnation.isEmpty()) {
+                return group.incarnation(ApiRequest.number(INCARNATION, incarnation, 1, Long.MAX_VALUE));
+            }
             return wanted.fromStart() ? group.fromStart() : group;
         } catch (IllegalArgumentException e) {
             throw ApiException.malformed(String.valueOf(e.getMessage()));
@@ -105,19 +123,21 @@ record FeedRoutes(StreamliftClient client, ApiRequest request, Caller caller) {
         return new Wanted(prefix, from.equals("start"));
     }
 
-    private static long readThrough(JsonInput in) {
+    private static Acknowledged readAcknowledged(JsonInput in) {
         Long through = null;
+        List<Long> also = List.of();
         in.beginObject("the body");
         for (String field = in.nextField(); field != null; field = in.nextField()) {
-            if (!field.equals("through")) {
-                throw in.unknownField();
+            switch (field) {
+                case "through" -> through = in.number(0, Long.MAX_VALUE);
+                case "also" -> also = in.list(MAX_ALSO, item -> item.number("also", 1, Long.MAX_VALUE));
+                default -> throw in.unknownField();
             }
-            through = in.number(0, Long.MAX_VALUE);
         }
         if (through == null) {
             throw ApiException.malformed("the body needs through");
         }
-        return through;
+        return new Acknowledged(through, also);
     }
 
     private static void write(RegistryReply.Feed feed, List<GroupStatus> groups, JsonGenerator out) {

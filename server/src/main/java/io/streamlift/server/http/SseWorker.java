@@ -8,8 +8,11 @@ import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.gateway.access.Caller;
+import io.streamlift.gateway.access.Quota;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +30,11 @@ final class SseWorker {
     /** A caller that has stopped would otherwise keep its partitions from the group's other workers. */
     private static final int ACKNOWLEDGE_WITHIN_SECONDS = 60;
 
+    /** A caller that sends heartbeats does so every two seconds. While it is silent, its worker is paused too, and renews no lease. */
+    private static final int HEARTBEAT_WITHIN_SECONDS = 4;
+
+    private record Unsent(FeedItemText text, CompletableFuture<Boolean> acknowledged) {}
+
     private final String id;
     private final Channel channel;
     private final Traffic traffic;
@@ -35,13 +43,14 @@ final class SseWorker {
     private final Budget.Share place;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
 
-    /** Oldest first. The worker's window bounds it. */
-    private final ArrayDeque<CompletableFuture<Boolean>> unacknowledged = new ArrayDeque<>();
+    private final SentItems sent = new SentItems();
+
+    /** Those that wait for the token's limit of bytes, oldest first. The worker's window bounds it. */
+    private final ArrayDeque<Unsent> unsent = new ArrayDeque<>();
 
     private @Nullable FeedWorker worker;
     private @Nullable ScheduledFuture<?> stallCheck;
-    private long sent;
-    private long waitingSinceNanos;
+    private long heardNanos;
     private boolean ended;
 
     SseWorker(SseResponse.Connection connection, Reply.Worker asked) {
@@ -86,20 +95,15 @@ final class SseWorker {
     }
 
     /** Gives the number of items that have been sent and are still unacknowledged. */
-    CompletableFuture<Integer> acknowledge(long through) {
+    CompletableFuture<Integer> acknowledge(long through, List<Long> also) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     if (ended) {
                         throw notFound();
                     }
-                    if (through > sent) {
-                        throw ApiException.malformed("this worker has sent only " + sent + " items");
-                    }
-                    while (sent - unacknowledged.size() < through) {
-                        unacknowledged.remove().complete(true);
-                        waitingSinceNanos = System.nanoTime();
-                    }
-                    return unacknowledged.size();
+                    heardNanos = System.nanoTime();
+                    sent.acknowledge(through, also);
+                    return sent.unacknowledged();
                 },
                 response.thread());
     }
@@ -114,10 +118,15 @@ final class SseWorker {
         var _ = started.ended().whenComplete((_, _) -> place.close());
         if (ended) {
             started.stop();
+            opened.complete(true);
             return;
         }
         traffic.feedWorkers.put(id, this);
-        response.send(SseText.message("event: worker", Json.object(out -> out.writeStringProperty("id", id))));
+        heardNanos = System.nanoTime();
+        response.send(SseText.message("event: worker", Json.object(out -> {
+            out.writeStringProperty("id", id);
+            out.writeStringProperty("incarnation", Long.toString(started.incarnation()));
+        })));
         stallCheck = channel.eventLoop().scheduleWithFixedDelay(this::endIfStalled, 1, 1, TimeUnit.SECONDS);
         var _ = started.ended().whenCompleteAsync((_, failure) -> fail(errorOf(failure)), response.thread());
         opened.complete(true);
@@ -125,6 +134,10 @@ final class SseWorker {
 
     /** On the worker's own thread, which so takes the making of JSON off the connection's. */
     private CompletableFuture<Boolean> hand(FeedItem item) {
+        // The node has read it with every right, and by a checkpoint that the caller can write.
+        if (item instanceof FeedItem.OfStream about && !asked.caller().may(Right.READ, about.stream())) {
+            throw ApiException.forbidden("the group names a stream that this token may not read");
+        }
         FeedItemText text = FeedItemText.of(item);
         CompletableFuture<Boolean> acknowledged = new CompletableFuture<>();
         var _ = opened.thenRunAsync(() -> send(text, acknowledged), response.thread());
@@ -132,12 +145,27 @@ final class SseWorker {
     }
 
     private void send(FeedItemText text, CompletableFuture<Boolean> acknowledged) {
-        if (!ended) {
-            waitingSinceNanos = unacknowledged.isEmpty() ? System.nanoTime() : waitingSinceNanos;
-            unacknowledged.add(acknowledged);
-            byte[] message = text.message(++sent);
-            // A token that is over its limit has its acknowledgements refused, and so is sent no more than a window.
-            asked.caller().quota().sent(message.length);
+        if (ended) {
+            acknowledged.cancel(false);
+            return;
+        }
+        unsent.add(new Unsent(text, acknowledged));
+        if (unsent.size() == 1) {
+            sendWhatTheLimitAllows();
+        }
+    }
+
+    private void sendWhatTheLimitAllows() {
+        Quota quota = asked.caller().quota();
+        while (!unsent.isEmpty()) {
+            long pauseNanos = quota.pauseNanos();
+            if (pauseNanos > 0) {
+                var _ = channel.eventLoop().schedule(this::sendWhatTheLimitAllows, pauseNanos, TimeUnit.NANOSECONDS);
+                return;
+            }
+            Unsent next = unsent.remove();
+            byte[] message = next.text().message(sent.add(next.acknowledged()));
+            quota.sent(message.length);
             response.send(message);
         }
     }
@@ -145,17 +173,20 @@ final class SseWorker {
     private void endIfStalled() {
         if (traffic.cutOff.holds()) {
             fail(ApiException.cutOff());
-        } else if (!unacknowledged.isEmpty()
-                && System.nanoTime() - waitingSinceNanos > TimeUnit.SECONDS.toNanos(ACKNOWLEDGE_WITHIN_SECONDS)) {
-            fail(ApiException.refused("no item has been acknowledged for " + ACKNOWLEDGE_WITHIN_SECONDS + " s"));
+        } else if (sent.waitingNanos() > TimeUnit.SECONDS.toNanos(ACKNOWLEDGE_WITHIN_SECONDS)) {
+            fail(ApiException.refused("an item has not been acknowledged for " + ACKNOWLEDGE_WITHIN_SECONDS + " s"));
+        } else if (asked.heartbeats() && worker != null) {
+            worker.setPaused(System.nanoTime() - heardNanos > TimeUnit.SECONDS.toNanos(HEARTBEAT_WITHIN_SECONDS));
         }
     }
 
     private static ApiException errorOf(@Nullable Throwable failure) {
-        return (failure instanceof CompletionException ? failure.getCause() : failure)
-                        instanceof StreamliftException known
-                ? ApiException.of(known, false)
-                : ApiException.refused("the worker has ended" + (failure == null ? "" : ": " + failure));
+        return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+            case ApiException own -> own;
+            case StreamliftException known -> ApiException.of(known, false);
+            case null, default ->
+                ApiException.refused("the worker has ended" + (failure == null ? "" : ": " + failure));
+        };
     }
 
     private void fail(ApiException why) {
@@ -174,6 +205,9 @@ final class SseWorker {
         if (worker != null) {
             worker.stop();
         }
+        sent.abandon();
+        unsent.forEach(item -> item.acknowledged().cancel(false));
+        unsent.clear();
     }
 
     /** The budget counts half as much again as the heap that is taken. */

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import static io.streamlift.sim.cluster.TwoClusters.retain;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.core.RetentionChange;
 import io.streamlift.feed.core.LeaseEvent;
+import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -19,9 +21,9 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Wire;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -114,6 +116,76 @@ class MirrorTest {
                 .isFalse();
     }
 
+    @Test
+    void eventsThatARecoveryAtTheSourceGivesUpStayOnTheStandbyUntilTheSourceDeletesALaterOne() {
+        TwoClusters clusters = new TwoClusters(13, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("d");
+        var _ = clusters.newProcess().mirror("");
+        for (int i = 0; i < 3; i++) {
+            stream.appendAndAwaitAck("e" + i);
+        }
+        clusters.awaitCaughtUp();
+        List<String> before = TwoClusters.contentsOf(clusters.standby, stream.name());
+        SimNode owner = clusters.source.node("d");
+        owner.crash();
+        owner.retire();
+        clusters.world.runFor(ofSeconds(10));
+
+        stream.recoverOn("a", 3);
+        clusters.world.runFor(ofSeconds(15));
+
+        assertThat(stream.record().retention().firstPosition()).isEqualTo(3);
+        assertThat(TwoClusters.contentsOf(clusters.standby, stream.name())).isEqualTo(before);
+        assertThat(clusters.report().count(true)).isOne();
+        stream.appendAndAwaitAck("deleted");
+        stream.appendAndAwaitAck("later");
+        retain(clusters.source, stream.name(), new RetentionChange(4, null, false));
+        clusters.awaitCaughtUp();
+        assertThat(clusters.report().problems()).isEmpty();
+        requireEqual(clusters, stream.name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStandbyStaysClosedThroughTheRecoveryOfAllItsStreamsAndOpensWithThePromotion(boolean mirrorGoesOn) {
+        TwoClusters clusters = new TwoClusters(14, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        clusters.awaitCaughtUp();
+        if (!mirrorGoesOn) {
+            mirror.kill();
+        }
+        clusters.source.stream("unmirrored").appendAndAwaitAck("a", "b");
+        String survivor = clusters.standby.nodes().stream()
+                .map(SimNode::name)
+                .filter(name -> !clusters.standby.stream(stream.name()).quorum().contains(name))
+                .findFirst()
+                .orElseThrow();
+
+        clusters.loseStandbyNodes(node -> !node.name().equals(survivor));
+
+        EventBlock own = EventBlock.of(List.of(EVENT));
+        for (StreamName name : List.of(stream.name(), StreamName.of("new"))) {
+            assertThat(clusters.standby.await(TwoClusters.call(
+                            clusters.standby, (core, to) -> core.append(name, Request.ANY_POSITION, own, 1_000, to))))
+                    .isInstanceOf(Response.Failure.class);
+        }
+        if (mirrorGoesOn) {
+            clusters.awaitCaughtUp();
+            assertThat(clusters.report().problems()).isEmpty();
+            requireEqual(clusters, stream.name());
+        }
+        promote(clusters);
+        assertThat(clusters.standby.await(TwoClusters.call(
+                        clusters.standby,
+                        (core, to) -> core.append(stream.name(), Request.ANY_POSITION, own, 9_000, to))))
+                .isInstanceOf(Response.Appended.class);
+        assertThat(clusters.isToldLost(StreamName.of("unmirrored"), new Checkpoint(2, 0, null)))
+                .isEqualTo(!mirrorGoesOn);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"it falls behind", "its group is deleted", "the feed is made anew"})
     void newsThatTheFeedHasLostIsMadeUpFor(String loss) {
@@ -158,16 +230,26 @@ class MirrorTest {
     }
 
     @Test
-    void aReportThatWasHeldUpHidesNoLag() {
-        var report = new MirrorReport(
-                EVENT.id(), "", "g", 1, MirrorReport.Phase.FOLLOWING, 1, null, 10_000, 300, 0, List.of());
-        Event event = report.toEvent(EVENT.id());
+    void aGroupOfTheSourceIsToldOnThePromotedStandbyThatItHasMissedNews() {
+        TwoClusters clusters = new TwoClusters(15, ofHours(1));
+        clusters.loseStandbyNodes(node -> node.name().equals("z"));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        FeedProcess worker = clusters.feed.addWorker();
+        clusters.source.runUntil(clusters.feed::hasGroup);
+        worker.kill();
+        clusters.source.stream("s").appendAndAwaitAck("unhandled");
+        clusters.world.runFor(ofSeconds(1));
+        promote(clusters);
 
-        assertThat(MirrorReport.of(new StoredEvent(0, 13_000, event), 14_000).lagMillis())
-                .isEqualTo(4_300);
-        assertThat(MirrorReport.of(new StoredEvent(0, 8_000, event), 9_000).lagMillis())
-                .as("by a mirror whose clock is fast")
-                .isEqualTo(1_300);
+        SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofHours(1)));
+        List<FeedItem> items = new ArrayList<>();
+        feed.onHandled(items::add);
+        clusters.standby.runUntil(feed::isActive);
+        feed.addWorker();
+        clusters.world.runFor(ofSeconds(5));
+
+        assertThat(items).containsExactly(new FeedItem.FellBehind(0));
     }
 
     @Test
@@ -280,6 +362,37 @@ class MirrorTest {
     }
 
     @Test
+    void aStandbyThatGrowsGivesNewStreamsTheFactorOfTheirSource() {
+        TwoClusters clusters = new TwoClusters(15, ofHours(1));
+        clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(4));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        SimNode added = clusters.standby.addNode("w", Hardware.ordinary("zone", 1));
+        added.start();
+        clusters.world.runFor(ofSeconds(5));
+
+        clusters.source.stream("later").appendAndAwaitAck("first");
+        clusters.awaitCaughtUp();
+
+        assertThat(clusters.standby.stream("later").record().factor()).isEqualTo(4);
+    }
+
+    @Test
+    void theStandbysNodesStoreAStreamThatWasDeletedBeforeTheCopy() {
+        TwoClusters clusters = new TwoClusters(16, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        retain(clusters.source, stream.name(), new RetentionChange(Request.END, null, true));
+
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+
+        SimStream copy = clusters.standby.stream(stream.name());
+        assertThat(copy.inspectOn(copy.quorum().getFirst()).record().retention().deleted())
+                .isTrue();
+    }
+
+    @Test
     void aClusterThatHoldsOtherDataIsRefusedAndLeftAsItIs() {
         TwoClusters clusters = new TwoClusters(9, ofHours(1));
         clusters.standby.stream("own").appendAndAwaitAck("first");
@@ -324,12 +437,6 @@ class MirrorTest {
                             (core, to) -> core.append(lease, Request.ANY_POSITION, vacant, 9_000, to))))
                     .isInstanceOf(Response.Appended.class);
         }
-    }
-
-    private static void retain(SimulatedCluster cluster, StreamName stream, RetentionChange change) {
-        assertThat(cluster.await(TwoClusters.call(
-                        cluster, (core, to) -> core.retain(stream, Request.ANY_POSITION, change, 9_000, to))))
-                .isInstanceOf(Response.Retained.class);
     }
 
     private static void promote(TwoClusters clusters) {
