@@ -14,7 +14,7 @@
 
 **How the registry learns of the mark.** A report that the first leader sends once would be lost in a crash, and the stream would then need all its members for good. So the registry asks. Repair hands out the stream with its own quorum as the target, until a member has answered. A promotion counts as an answer. A second exclusion and a recovery need no report, since they see the logs: one with a later mark has everything.
 
-**A retirement must be decided in the same command.** Nodes stop waiting for a retired member as soon as their view shows it. So the former factor is part of a row's shape, and the counts by shape tell the retirement which pairs of nodes must wait. Heartbeats, which it went by before, can be from before the exclusion.
+**A retirement must be decided in the same command.** Nodes stop waiting for a retired member as soon as their view shows it. So the former factor is part of a row's shape, and the counts by shape tell the retirement which pairs of nodes must wait. Heartbeats, which it went by before, can be from before the exclusion. An outside test later lost the events in just that way on the release, with a node that started on an empty directory.
 
 **Streams from version 4.** Their rows record nothing. A row with at least two members that is owed more is taken to have excluded in its last settled epoch, and repair then asks for its mark like any other. The counts by shape leave that assumed value out of their keys, so no stored byte changes at the finalize and nothing is scanned.
 

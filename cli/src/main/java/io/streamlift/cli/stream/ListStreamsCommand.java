@@ -109,7 +109,7 @@ final class ListStreamsCommand implements Runnable {
                 each(session, status, in(StreamCondition.WAITING), found -> {
                     List<String> awaited =
                             ReplicaReport.awaited(status, found.stream().record(), found.replicas());
-                    if (!awaited.isEmpty()) {
+                    if (ReplicaReport.waits(status, found.stream().record(), found.replicas())) {
                         String condition = ReplicaReport.waitingOrUnreachable(
                                 status, found.stream().record(), found.replicas());
                         if (waiting || condition.equals("unreachable")) {

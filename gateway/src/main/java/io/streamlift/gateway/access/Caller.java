@@ -205,6 +205,8 @@ public final class Caller {
             case AdminRequest.MarkSalvage mark -> require(Right.ADMIN, mark.prefix());
             case AdminRequest.RecordRestore restore ->
                 require(Right.ADMIN, restore.stream().toString());
+            case AdminRequest.NoteUnfinished note ->
+                note.streams().forEach(stream -> require(Right.ADMIN, stream.toString()));
             case AdminRequest.FindMetadata(var streams) ->
                 streams.forEach(stream -> require(Right.READ, stream.toString()));
             case AdminRequest.GetBackupFacts(var streams) ->

@@ -74,6 +74,11 @@ public record StreamRecord(int epoch, NodeList quorum, NodeList next, Retention 
         return epoch > 0;
     }
 
+    /** Whether the stream takes no appends if it ends too early. Only its nodes know where it does. */
+    public boolean mayBeHalfRestored() {
+        return !retention.deleted() && recovery.modeAt(retention.firstPosition()) instanceof StreamMode.Restoring;
+    }
+
     public int factor() {
         return quorum.size();
     }

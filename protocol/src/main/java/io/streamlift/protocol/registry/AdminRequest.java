@@ -348,6 +348,14 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code RecoveryWait}. */
     record GetRecoveryWait(StreamName stream) implements AdminRequest {}
 
+    /**
+     * Says that a restore has begun on these streams, or has ended there. Meanwhile each counts as waiting if its record may keep appends
+     * out. Answered {@code Done}. Needs the fifth cluster version.
+     */
+    record NoteUnfinished(List<StreamName> streams, boolean areUnfinished) implements AdminRequest {
+        public static final int MAX_STREAMS = CreateStreams.MAX_STREAMS;
+    }
+
     /** Answered {@code ExcludedLast}. Needs the fifth cluster version. */
     record GetLastExclusion(StreamName stream) implements AdminRequest {}
 

@@ -56,6 +56,14 @@ final class RecoveryCodec {
                 in -> new AdminRequest.GetLastExclusion(StreamName.read(in)),
                 (get, out) -> get.stream().write(out));
         codec.add(
+                11,
+                AdminRequest.NoteUnfinished.class,
+                in -> new AdminRequest.NoteUnfinished(in.list(StreamName::read), in.bool()),
+                (note, out) -> {
+                    out.list(note.streams(), StreamName::write);
+                    out.bool(note.areUnfinished());
+                });
+        codec.add(
                 162,
                 ListAwaitingReset.class,
                 in -> new ListAwaitingReset(Optionals.readName(in), in.fixed32()),

@@ -137,6 +137,8 @@ public final class RequestLimits {
             checkPrefix(mark.prefix());
         } else if (request instanceof AdminRequest.CreateStreams create) {
             atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
+        } else if (request instanceof AdminRequest.NoteUnfinished note) {
+            atMost(note.streams().size(), AdminRequest.NoteUnfinished.MAX_STREAMS, "streams to note at a time");
         } else if (request instanceof AdminRequest.FindMetadata find) {
             atMost(find.streams().size(), AdminRequest.ListByPrefix.MAX_LIMIT, "streams to search at a time");
         } else if (request instanceof AdminRequest.GetBackupFacts find) {

@@ -133,17 +133,26 @@ public final class Availability {
         return !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, true);
     }
 
+    /** Whether it {@linkplain #mayWait may wait} for nodes, or waits for a restore. */
+    public boolean isListedAsWaiting(Shape shape) {
+        return mayWait(shape) || awaitsRestore(shape);
+    }
+
+    private boolean awaitsRestore(Shape shape) {
+        return shape.isHalfRestored() && !nodes.isLost(shape.quorum());
+    }
+
     /**
      * An upper bound on the streams that wait. Nodes say how many of their replicas are unproven, but not which, so a
      * shape that such replicas could block is counted only as far as there are any.
      */
     public long countWaiting() {
-        long certainly = census.sum(shape -> !nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, false));
+        long certainly = census.sum(shape -> awaitsRestore(shape) || (!nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, false)));
         long unproven = nodes.all().stream()
                 .filter(NodeEntry::isUp)
                 .mapToLong(node -> node.health.unprovenReplicas())
                 .sum();
-        return unproven == 0 ? certainly : Math.min(certainly + unproven, census.sum(this::mayWait));
+        return unproven == 0 ? certainly : Math.min(certainly + unproven, census.sum(this::isListedAsWaiting));
     }
 
     /** Those of {@link #countWaiting} that lack only nodes which are cut off from the registry alone. */

@@ -160,6 +160,7 @@ final class Service {
             case NodeRequest.Change change
             when change.changes().stream().anyMatch(RecordChange.MarkCommitted.class::isInstance) ->
                 "the end of an exclusion is recorded";
+            case AdminRequest.NoteUnfinished _ -> "half-restored streams are counted";
             default -> null;
         };
     }

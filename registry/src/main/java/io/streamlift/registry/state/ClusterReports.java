@@ -225,7 +225,7 @@ final class ClusterReports {
                                         > 0
                                 || zones.isCrowded(shape))
                         && !nodes.needsRecovery(quorum);
-            case WAITING -> availability.mayWait(shape);
+            case WAITING -> availability.isListedAsWaiting(shape);
             case LOST -> nodes.isLost(quorum);
             case MOVING -> shape.isMoving() && !nodes.needsRecovery(quorum);
         };

@@ -156,7 +156,7 @@ final class RebuildCommands {
                                         && !record.quorum().contains(id))
                         && isDistinct(saved.leftOn()),
                 "no registry would have that record of stream '" + stream + "'");
-        Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0, null)
+        Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0, null, false)
                 .withOwedFactor(saved.owedFactor());
         if (tables.globals.hasFifthVersion()) {
             row = row.withLastExclusion(saved.lastExclusion());

@@ -235,6 +235,17 @@ final class RecoveryCommands {
         return new RegistryReply.Done("");
     }
 
+    RegistryReply noteUnfinished(AdminRequest.NoteUnfinished note) {
+        require(tables.globals.hasFifthVersion(), "half-restored streams are counted only after 'cluster finalize'");
+        for (StreamName stream : note.streams()) {
+            Row row = tables.records.current(stream);
+            if (row.record().exists() && row.isBeingRestored() != note.areUnfinished()) {
+                changes.amend(stream, row, row.withBeingRestored(note.areUnfinished()));
+            }
+        }
+        return new RegistryReply.Done("");
+    }
+
     RegistryReply unmarkRestored() {
         requireRestoresRecorded();
         tables.restoredPrefixes.clear();

@@ -229,7 +229,7 @@ public final class DropTable {
     private void tally(int node, StreamRecord record, boolean excluded, int delta) {
         NodeList next = record.lists(node) ? record.next() : NodeList.EMPTY;
         tallies.computeIfAbsent(node, this::load)
-                .add(new Shape(record.quorum(), next, excluded ? EXCLUDED : 0, 0, 0, 0), delta);
+                .add(new Shape(record.quorum(), next, excluded ? EXCLUDED : 0, 0, 0, 0, false), delta);
     }
 
     private RecordCounts load(int node) {

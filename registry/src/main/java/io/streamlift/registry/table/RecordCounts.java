@@ -119,13 +119,16 @@ public final class RecordCounts {
         key.varint(shape.chosen());
         key.varint(shape.mover());
         // Earlier versions stored no former factor, so the one that is assumed of their rows is left out.
-        boolean isAssumed = shape.formerFactor()
-                == LastExclusion.assumedFormerFactor(shape.quorum().size(), shape.owedFactor());
-        if (shape.owedFactor() != 0 || !isAssumed) {
+        boolean hasFormerFactor = shape.isHalfRestored()
+                || shape.formerFactor() != LastExclusion.assumedFormerFactor(shape.quorum().size(), shape.owedFactor());
+        if (shape.owedFactor() != 0 || hasFormerFactor) {
             key.u8(shape.owedFactor());
         }
-        if (!isAssumed) {
+        if (hasFormerFactor) {
             key.u8(shape.formerFactor());
+        }
+        if (shape.isHalfRestored()) {
+            key.bool(true);
         }
         return key.toByteArray();
     }
@@ -137,6 +140,6 @@ public final class RecordCounts {
         long mover = key.varlong();
         int owedFactor = key.hasMore() ? key.u8() : 0;
         int formerFactor = key.hasMore() ? key.u8() : LastExclusion.assumedFormerFactor(quorum.size(), owedFactor);
-        return new Shape(quorum, next, chosen, mover, owedFactor, formerFactor);
+        return new Shape(quorum, next, chosen, mover, owedFactor, formerFactor, key.hasMore() && key.bool());
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param owedFactor the factor that the stream was given, if a recovery, an exclusion or a lack of nodes has left it with less; or 0. Repair grows it
  * @param rollout the rollout of a default for retention during which its limits were last set, and which leaves it alone from then on; or 0
  * @param recordedExclusion see {@link #lastExclusion}. It is null until the fifth cluster version has had a reason to record one
+ * @param isBeingRestored whether a restore has said that it has begun on the stream, and not that it has ended
  */
 public record Row(
         StreamRecord record,
@@ -33,7 +34,8 @@ public record Row(
         NodeList leftOn,
         int owedFactor,
         long rollout,
-        @Nullable LastExclusion recordedExclusion) {
+        @Nullable LastExclusion recordedExclusion,
+ boolean isBeingRestored) {
     /** Stands where the epoch would, which is never 0 in a stored row, if {@link #owedFactor} follows. */
     private static final int HAS_OWED_FACTOR = 0;
 
@@ -42,6 +44,9 @@ public record Row(
 
     /** The same, if {@link #recordedExclusion} follows. */
     private static final int HAS_EXCLUSION = 0x40;
+
+    /** The same, if {@link #isBeingRestored}. */
+    private static final int BEING_RESTORED = 0x20;
 
     /**
      * As {@link #rollout}: a rollout has changed the limits, and perhaps only the proposer knows. They are owed again, since a leader
@@ -52,17 +57,17 @@ public record Row(
     public static final Row NONE = new Row(StreamRecord.NONE, 0, 0);
 
     public Row(StreamRecord record, long born, long wave) {
-        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY, 0, 0, null);
+        this(record, born, born, wave, List.of(), 0, 0, NodeList.EMPTY, 0, 0, null, false);
     }
 
     public Row withChosen(long number) {
         return new Row(
-                record, born, changed, wave, overruled, number, mover, leftOn, owedFactor, rollout, recordedExclusion);
+                record, born, changed, wave, overruled, number, mover, leftOn, owedFactor, rollout, recordedExclusion, isBeingRestored);
     }
 
     public Row withRollout(long number) {
         return new Row(
-                record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, number, recordedExclusion);
+                record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, number, recordedExclusion, isBeingRestored);
     }
 
     public Row withOwedFactor(int factor) {
@@ -77,7 +82,12 @@ public record Row(
                 leftOn,
                 factor > record.factor() ? factor : 0,
                 rollout,
-                recordedExclusion);
+                recordedExclusion, isBeingRestored);
+    }
+
+    /** Needs the fifth cluster version. */
+    public Row withBeingRestored(boolean isSo) {
+        return new Row(record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, rollout, recordedExclusion, isSo);
     }
 
     public LastExclusion lastExclusion() {
@@ -98,7 +108,7 @@ public record Row(
                 leftOn,
                 owedFactor,
                 rollout,
-                isImplied ? null : exclusion);
+                isImplied ? null : exclusion, isBeingRestored);
     }
 
     static Row decode(byte[] bytes) {
@@ -107,12 +117,11 @@ public record Row(
 
     static Row read(WireReader in) {
         int epoch = in.varint();
-        int owedFactor = 0;
+        int head = 0;
         long rollout = 0;
         LastExclusion exclusion = null;
         if (epoch == HAS_OWED_FACTOR) {
-            int head = in.u8();
-            owedFactor = head & ~(HAS_ROLLOUT | HAS_EXCLUSION);
+            head = in.u8();
             rollout = (head & HAS_ROLLOUT) == 0 ? 0 : in.varlong();
             exclusion = (head & HAS_EXCLUSION) == 0 ? null : LastExclusion.read(in);
             epoch = in.varint();
@@ -126,9 +135,10 @@ public record Row(
                 in.varlong(),
                 in.varlong(),
                 NodeList.read(in),
-                owedFactor,
+                head & ~(HAS_ROLLOUT | HAS_EXCLUSION | BEING_RESTORED),
                 rollout,
-                exclusion);
+                exclusion,
+                (head & BEING_RESTORED) != 0);
     }
 
     byte[] encode() {
@@ -138,7 +148,7 @@ public record Row(
     }
 
     void write(WireWriter out) {
-        int head = owedFactor | (rollout == 0 ? 0 : HAS_ROLLOUT) | (recordedExclusion == null ? 0 : HAS_EXCLUSION);
+        int head = owedFactor | (rollout == 0 ? 0 : HAS_ROLLOUT) | (recordedExclusion == null ? 0 : HAS_EXCLUSION) | (isBeingRestored ? BEING_RESTORED : 0);
         if (head != 0) {
             out.varint(HAS_OWED_FACTOR);
             out.u8(head);

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  * A {@link Row} without what differs from stream to stream. Placement keeps shapes few, so counts by shape answer most questions with no scan.
  *
  * @param formerFactor that of the stream's {@link LastExclusion}
+ * @param isHalfRestored whether a restore that keeps appends out has begun on the stream, and has not said that it has ended
  */
-public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int owedFactor, int formerFactor) {
+public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int owedFactor, int formerFactor, boolean isHalfRestored) {
     public static Shape of(Row row) {
         return new Shape(
                 row.record().quorum(),
@@ -17,7 +18,7 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int
                 row.chosen(),
                 row.mover(),
                 row.owedFactor(),
-                row.lastExclusion().formerFactor());
+                row.lastExclusion().formerFactor(), row.isBeingRestored() && row.record().mayBeHalfRestored());
     }
 
     /** Quorums are runs of neighbouring ids, which the usual multiplier of 31 maps onto each other. */
@@ -34,7 +35,7 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int
                 && chosen == shape.chosen
                 && mover == shape.mover
                 && owedFactor == shape.owedFactor
-                && formerFactor == shape.formerFactor;
+                && formerFactor == shape.formerFactor && isHalfRestored == shape.isHalfRestored;
     }
 
     private static int mix(int seed, NodeList nodes) {

@@ -1,5 +1,7 @@
 package io.streamlift.server.inspect;
 
+import io.streamlift.protocol.cluster.StreamMode;
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.client.StreamliftClient;
@@ -134,12 +136,7 @@ public record ReplicaReport(
     /** Adds to the registry's explanation what only the nodes know. */
     public static String explain(String fromRegistry, StreamRecord record, List<ReplicaReport> replicas) {
         List<String> reasons = new ArrayList<>(List.of(fromRegistry));
-        replicas.stream()
-                .flatMap(replica -> Stream.ofNullable(replica.end))
-                .reduce(Math::max)
-                .map(end -> Math.max(end, record.retention().firstPosition()))
-                .filter(end -> record.recovery().isUnfinishedAt(end)
-                        && !record.recovery().isStandby())
+        halfRestoredEnd(record, replicas)
                 .ifPresent(end -> reasons.addFirst("its restore has only reached position " + end
                         + ", so it takes no appends: let `streamlift backup restore` end or run it again,"
                         + " or give up its other events with `streamlift stream confirm-reset --give-up-restore`"));
@@ -159,6 +156,20 @@ public record ReplicaReport(
             }
         }
         return String.join("; ", reasons);
+    }
+
+    /** Whether the stream waits for a restore, or for the nodes that {@link #awaited} names. */
+    public static boolean waits(ClusterStatus status, StreamRecord record, List<ReplicaReport> replicas) {
+        return halfRestoredEnd(record, replicas).isPresent() || !awaited(status, record, replicas).isEmpty();
+    }
+
+    /** Where the stream ends, if that is before the end of its restore. */
+    private static Optional<Long> halfRestoredEnd(StreamRecord record, List<ReplicaReport> replicas) {
+        return replicas.stream()
+                .flatMap(replica -> Stream.ofNullable(replica.end))
+                .reduce(Math::max)
+                .map(end -> Math.max(end, record.retention().firstPosition()))
+                .filter(end -> record.recovery().modeAt(end) instanceof StreamMode.Restoring);
     }
 
     /**

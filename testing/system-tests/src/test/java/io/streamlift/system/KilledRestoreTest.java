@@ -77,6 +77,7 @@ class KilledRestoreTest {
 
             assertThat(fresh.cli("backup restore " + salvage).succeeded().err()).doesNotContain("confirm-reset");
 
+            assertThat(waitingIn(fresh)).isZero();
             fill(fresh, "s", 2, 10);
             assertThat(resume(fresh, Integer.toString(ALL_EVENTS))).isEqualTo("id: " + (ALL_EVENTS + 1));
             fill(fresh, "later", 3, 10);
@@ -130,6 +131,7 @@ class KilledRestoreTest {
                     .contains("position " + end + ", and is given up");
 
             assertThat(fresh.cli("stream info s").out()).doesNotContain("its restore");
+            assertThat(waitingIn(fresh)).isZero();
             assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(end, end + 1));
             assertThat(recoveryOf(fresh).source())
                     .as("the cut of tails that name an epoch")
@@ -147,11 +149,16 @@ class KilledRestoreTest {
 
             fresh.cli("backup restore " + backup).failedSaying("is missing");
 
+            assertThat(waitingIn(fresh)).isZero();
             long end = endOf(fresh);
             assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(end, end + 1));
             assertThat(resume(fresh, Long.toString(end - 1))).startsWith("id: " + end);
             assertThat(resume(fresh, Long.toString(end))).isEqualTo("410");
         }
+    }
+
+    private static long waitingIn(TestCluster cluster) {
+        return cluster.client.admin().status().join().waiting();
     }
 
     private static void killRestoreAndSeeAppendsRefused(TestCluster cluster, Path backup) throws Exception {
@@ -171,6 +178,8 @@ class KilledRestoreTest {
             assertThat(failure.message()).contains("the restore of this stream has not finished");
         });
         assertThat(endOf(cluster)).isLessThan(ALL_EVENTS);
+        assertThat(waitingIn(cluster)).isPositive();
+        assertThat(cluster.cli("stream list --waiting").out()).startsWith("s  waiting").hasLineCount(1);
     }
 
     /** The Java client tries until its deadline, and has no reason to give if that catches an attempt on its way. */
