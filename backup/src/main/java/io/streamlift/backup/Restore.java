@@ -67,6 +67,7 @@ public final class Restore {
     private final Options options;
     private final Pacer pacer;
     private final Progress progress;
+    private final UnfinishedStreams unfinished;
 
     /** It is random, since a subscriber may name the epoch of a recovery after the backup, or that of another restore of it. */
     private final int epochStep = ThreadLocalRandom.current().nextInt(MIN_EPOCH_STEP, MAX_EPOCH_STEP);
@@ -84,6 +85,8 @@ public final class Restore {
         this.options = options;
         this.pacer = pacer;
         this.progress = progress;
+        unfinished = new UnfinishedStreams(
+                client, await(client.admin().versions()).cluster() >= ClusterVersion.FIFTH, progress);
     }
 
     public void run(Generation generation) {
@@ -260,6 +263,7 @@ public final class Restore {
     private void start(SavedEvents events, List<Target> batch, Origin origin, Workers workers) {
         Set<StreamName> existing = await(
                 client.admin().createStreams(batch.stream().map(Target::wanted).toList()));
+        unfinished.begin(batch.stream().map(target -> target.wanted.stream()).toList());
         for (Target target : batch) {
             workers.start(() -> restore(events, target, origin, existing.contains(target.wanted.stream())));
         }
@@ -279,6 +283,7 @@ public final class Restore {
                 retriesEndMillis.accumulateAndGet(unrecorded.seenMillis() + Limits.ID_MEMORY_MILLIS, Math::max);
             }
             target.saved.requireUpToDate();
+            unfinished.end(target.wanted.stream());
             progress.streamDone();
         } catch (StreamliftException e) {
             if (e.code() == ErrorCode.DELETED && target.saved.retention().deleted()) {
@@ -287,6 +292,7 @@ public final class Restore {
                 progress.streamFailed(target.wanted.stream().toString(), e.getMessage());
             }
         } catch (BackupException e) {
+            unfinished.endUnlessShort(new PacedStream(client, target.wanted.stream(), pacer), target.wanted.stream());
             progress.streamFailed(target.wanted.stream().toString(), e.getMessage());
         }
     }

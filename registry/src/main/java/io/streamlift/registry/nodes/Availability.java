@@ -147,7 +147,8 @@ public final class Availability {
      * shape that such replicas could block is counted only as far as there are any.
      */
     public long countWaiting() {
-        long certainly = census.sum(shape -> awaitsRestore(shape) || (!nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, false)));
+        long certainly = census.sum(shape ->
+                awaitsRestore(shape) || (!nodes.isLost(shape.quorum()) && !canServe(shape, this::isInTouch, false)));
         long unproven = nodes.all().stream()
                 .filter(NodeEntry::isUp)
                 .mapToLong(node -> node.health.unprovenReplicas())

@@ -120,7 +120,8 @@ public final class RecordCounts {
         key.varint(shape.mover());
         // Earlier versions stored no former factor, so the one that is assumed of their rows is left out.
         boolean hasFormerFactor = shape.isHalfRestored()
-                || shape.formerFactor() != LastExclusion.assumedFormerFactor(shape.quorum().size(), shape.owedFactor());
+                || shape.formerFactor()
+                        != LastExclusion.assumedFormerFactor(shape.quorum().size(), shape.owedFactor());
         if (shape.owedFactor() != 0 || hasFormerFactor) {
             key.u8(shape.owedFactor());
         }

@@ -35,7 +35,7 @@ public record Row(
         int owedFactor,
         long rollout,
         @Nullable LastExclusion recordedExclusion,
- boolean isBeingRestored) {
+        boolean isBeingRestored) {
     /** Stands where the epoch would, which is never 0 in a stored row, if {@link #owedFactor} follows. */
     private static final int HAS_OWED_FACTOR = 0;
 
@@ -62,12 +62,34 @@ public record Row(
 
     public Row withChosen(long number) {
         return new Row(
-                record, born, changed, wave, overruled, number, mover, leftOn, owedFactor, rollout, recordedExclusion, isBeingRestored);
+                record,
+                born,
+                changed,
+                wave,
+                overruled,
+                number,
+                mover,
+                leftOn,
+                owedFactor,
+                rollout,
+                recordedExclusion,
+                isBeingRestored);
     }
 
     public Row withRollout(long number) {
         return new Row(
-                record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, number, recordedExclusion, isBeingRestored);
+                record,
+                born,
+                changed,
+                wave,
+                overruled,
+                chosen,
+                mover,
+                leftOn,
+                owedFactor,
+                number,
+                recordedExclusion,
+                isBeingRestored);
     }
 
     public Row withOwedFactor(int factor) {
@@ -82,12 +104,25 @@ public record Row(
                 leftOn,
                 factor > record.factor() ? factor : 0,
                 rollout,
-                recordedExclusion, isBeingRestored);
+                recordedExclusion,
+                isBeingRestored);
     }
 
     /** Needs the fifth cluster version. */
     public Row withBeingRestored(boolean isSo) {
-        return new Row(record, born, changed, wave, overruled, chosen, mover, leftOn, owedFactor, rollout, recordedExclusion, isSo);
+        return new Row(
+                record,
+                born,
+                changed,
+                wave,
+                overruled,
+                chosen,
+                mover,
+                leftOn,
+                owedFactor,
+                rollout,
+                recordedExclusion,
+                isSo);
     }
 
     public LastExclusion lastExclusion() {
@@ -108,7 +143,8 @@ public record Row(
                 leftOn,
                 owedFactor,
                 rollout,
-                isImplied ? null : exclusion, isBeingRestored);
+                isImplied ? null : exclusion,
+                isBeingRestored);
     }
 
     static Row decode(byte[] bytes) {
@@ -148,7 +184,10 @@ public record Row(
     }
 
     void write(WireWriter out) {
-        int head = owedFactor | (rollout == 0 ? 0 : HAS_ROLLOUT) | (recordedExclusion == null ? 0 : HAS_EXCLUSION) | (isBeingRestored ? BEING_RESTORED : 0);
+        int head = owedFactor
+                | (rollout == 0 ? 0 : HAS_ROLLOUT)
+                | (recordedExclusion == null ? 0 : HAS_EXCLUSION)
+                | (isBeingRestored ? BEING_RESTORED : 0);
         if (head != 0) {
             out.varint(HAS_OWED_FACTOR);
             out.u8(head);

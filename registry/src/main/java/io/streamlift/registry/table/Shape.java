@@ -10,7 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param formerFactor that of the stream's {@link LastExclusion}
  * @param isHalfRestored whether a restore that keeps appends out has begun on the stream, and has not said that it has ended
  */
-public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int owedFactor, int formerFactor, boolean isHalfRestored) {
+public record Shape(
+        NodeList quorum,
+        NodeList next,
+        long chosen,
+        long mover,
+        int owedFactor,
+        int formerFactor,
+        boolean isHalfRestored) {
     public static Shape of(Row row) {
         return new Shape(
                 row.record().quorum(),
@@ -18,7 +25,8 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int
                 row.chosen(),
                 row.mover(),
                 row.owedFactor(),
-                row.lastExclusion().formerFactor(), row.isBeingRestored() && row.record().mayBeHalfRestored());
+                row.lastExclusion().formerFactor(),
+                row.isBeingRestored() && row.record().mayBeHalfRestored());
     }
 
     /** Quorums are runs of neighbouring ids, which the usual multiplier of 31 maps onto each other. */
@@ -35,7 +43,8 @@ public record Shape(NodeList quorum, NodeList next, long chosen, long mover, int
                 && chosen == shape.chosen
                 && mover == shape.mover
                 && owedFactor == shape.owedFactor
-                && formerFactor == shape.formerFactor && isHalfRestored == shape.isHalfRestored;
+                && formerFactor == shape.formerFactor
+                && isHalfRestored == shape.isHalfRestored;
     }
 
     private static int mix(int seed, NodeList nodes) {

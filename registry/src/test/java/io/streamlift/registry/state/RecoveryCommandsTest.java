@@ -52,6 +52,23 @@ class RecoveryCommandsTest {
     }
 
     @Test
+    void aStreamWaitsWhileARestoreThatKeepsAppendsOutHasNotEnded() {
+        StreamName plain = StreamName.of("plain");
+        ForcedRecovery restore = ForcedRecovery.NONE.thenRestored(1_000, 10, GoneIds.NONE);
+        scene.ask(new AdminRequest.CreateStreams(List.of(
+                new NewStream(STREAM, 3, Retention.EVERYTHING, restore),
+                new NewStream(plain, 3, Retention.EVERYTHING, ForcedRecovery.NONE))));
+
+        scene.ask(new AdminRequest.NoteUnfinished(List.of(STREAM, plain), true));
+        scene.move(STREAM, 1, 2);
+        scene.registry = new Registry(scene.store);
+
+        assertThat(scene.status().waiting()).isOne();
+        scene.ask(new AdminRequest.NoteUnfinished(List.of(STREAM), false));
+        assertThat(scene.status().waiting()).isZero();
+    }
+
+    @Test
     void oneInALogOfTheFirstReleaseIsStillMadeAtOnce() {
         scene.create(1, "s");
         scene.retire(1);

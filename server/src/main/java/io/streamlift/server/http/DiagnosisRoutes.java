@@ -141,8 +141,7 @@ record DiagnosisRoutes(StreamliftClient client, ApiRequest request, Caller calle
 
     private static Finding finding(
             ClusterStatus status, StreamEntry stream, String reason, List<ReplicaReport> replicas) {
-        boolean waits =
-                ReplicaReport.waits(status, stream.record(), replicas);
+        boolean waits = ReplicaReport.waits(status, stream.record(), replicas);
         return new Finding(
                 stream,
                 ReplicaReport.explain(reason, stream.record(), replicas),

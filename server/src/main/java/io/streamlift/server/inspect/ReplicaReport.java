@@ -1,7 +1,5 @@
 package io.streamlift.server.inspect;
 
-import io.streamlift.protocol.cluster.StreamMode;
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.streamlift.client.StreamliftClient;
@@ -9,6 +7,7 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.StreamEntry;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -160,7 +160,8 @@ public record ReplicaReport(
 
     /** Whether the stream waits for a restore, or for the nodes that {@link #awaited} names. */
     public static boolean waits(ClusterStatus status, StreamRecord record, List<ReplicaReport> replicas) {
-        return halfRestoredEnd(record, replicas).isPresent() || !awaited(status, record, replicas).isEmpty();
+        return halfRestoredEnd(record, replicas).isPresent()
+                || !awaited(status, record, replicas).isEmpty();
     }
 
     /** Where the stream ends, if that is before the end of its restore. */

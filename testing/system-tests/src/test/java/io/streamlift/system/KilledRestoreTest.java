@@ -65,6 +65,7 @@ class KilledRestoreTest {
 
             fresh.cli("backup restore " + backup).succeeded();
 
+            assertThat(waitingIn(fresh)).isZero();
             assertThat(appendInHaste(fresh)).isEqualTo(new AppendResult.Appended(ALL_EVENTS, ALL_EVENTS + 1));
         }
     }
@@ -179,7 +180,9 @@ class KilledRestoreTest {
         });
         assertThat(endOf(cluster)).isLessThan(ALL_EVENTS);
         assertThat(waitingIn(cluster)).isPositive();
-        assertThat(cluster.cli("stream list --waiting").out()).startsWith("s  waiting").hasLineCount(1);
+        assertThat(cluster.cli("stream list --waiting").out())
+                .startsWith("s  waiting")
+                .hasLineCount(1);
     }
 
     /** The Java client tries until its deadline, and has no reason to give if that catches an attempt on its way. */
