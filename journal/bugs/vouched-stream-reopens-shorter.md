@@ -13,4 +13,6 @@ At factor 3, `stream recover` took the member that lagged for whole and gave no 
 
 **Fix.** The stream's row keeps [that one fact](../which-quorum-has-everything.md), and all these rules ask it. It needs cluster version 5, except that `stream recover` also warns before that.
 
+**The same mistake elsewhere.** A rebuild of the registry forgot that the stream was catching up, and let it go on without the whole member. And nodes noted a retired node as one that "no stream was lost with" while streams waited for its disk, so a salvage or a rebuild did not ask for its directory (`VacatedNodes`).
+
 **Tests.** `CatchUpAfterExclusionTest`, five cases of `ExclusionsTest`, the drill `BrokenCatchUp` in the random seeds, the model `stayers.pml`, and four planted bugs.

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notes which nodes were retired with no stream lost. A salvage with no registry asks for the
+ * Notes which nodes were retired with no stream lost or waiting for their disks. A salvage with no registry asks for the
  * directory of every node that has had a witness, since it may hold streams alone, unless one of the others has this note.
  *
  * <p>A retired node is never given a stream, so a note stays true. Only a few nodes ask: its witnesses, the first few that are up,
@@ -77,7 +77,7 @@ final class VacatedNodes {
         home.host.ask(new AdminRequest.Status(), reply -> {
             if (reply instanceof RegistryReply.Cluster(var status)) {
                 note(NodeList.of(status.nodes().stream()
-                        .filter(node -> node.replicas() == 0 || status.lost() == 0)
+                        .filter(node -> node.replicas() == 0 || (status.lost() == 0 && node.unvouched().isEmpty()))
                         .map(ClusterStatus.NodeStatus::info)
                         .filter(node -> node.state() == NodeInfo.State.RETIRED && concerned.test(node))
                         .mapToInt(NodeInfo::id)

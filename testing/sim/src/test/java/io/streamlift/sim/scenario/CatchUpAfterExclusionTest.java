@@ -1,5 +1,6 @@
 package io.streamlift.sim.scenario;
 
+import java.util.Set;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -117,6 +118,19 @@ class CatchUpAfterExclusionTest {
         cluster.healAndVerify();
         stream.recover(stream.planRecovery(List.of()), c);
         assertThat(stream.readAll()).startsWith("first", LAST);
+    }
+
+    /** A salvage goes by the same notes. */
+    @Test
+    void theNodesDoNotNoteThatItsDirectoryCanBeDoneWithout() {
+        breakOffTheCatchUp(FIVE);
+        c.retireKeepingDisk();
+        cluster.runFor(ofSeconds(10));
+
+        c.wipeDisk();
+        cluster.nodes().forEach(SimNode::crash);
+
+        assertThat(new SimRebuild(cluster).plan(null, Set.of()).obstacles()).containsOnlyKeys(c.id());
     }
 
     @Test
