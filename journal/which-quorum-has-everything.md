@@ -27,7 +27,7 @@
 
 **Costs.**
 
-- Each excluded stream takes one more write to the registry, and its regrowth begins one pass of repair later, which is 0.3 s or more.
+- Each excluded stream takes one more write to the registry, and its regrowth begins one pass of repair later, which is 0.3 s or more. In one simulated run each, with 5,000 streams at factor 3 on four nodes, all had three members again 5.0 s after the vouch, against 3.6 s without the report. The exclusions took 1.8 s in both.
 - The wait for a retired disk is kept by pairs of nodes. So while one stream was catching up, the other streams on the same three nodes need a recovery too, although they lose nothing by it.
 - If the registry has not heard of a committed mark when a member is retired, the stream waits although it need not. If that retirement accepts a loss, the excluded copies are saved whole.
 - A row that has ever excluded is four bytes longer.
