@@ -77,7 +77,8 @@ final class VacatedNodes {
         home.host.ask(new AdminRequest.Status(), reply -> {
             if (reply instanceof RegistryReply.Cluster(var status)) {
                 note(NodeList.of(status.nodes().stream()
-                        .filter(node -> node.replicas() == 0 || (status.lost() == 0 && node.unvouched().isEmpty()))
+                        .filter(node -> node.replicas() == 0
+                                || (status.lost() == 0 && node.unvouched().isEmpty()))
                         .map(ClusterStatus.NodeStatus::info)
                         .filter(node -> node.state() == NodeInfo.State.RETIRED && concerned.test(node))
                         .mapToInt(NodeInfo::id)
