@@ -12,9 +12,6 @@ import io.streamlift.protocol.wire.WireWriter;
 
 /** The requests around the rebuild of a registry, from 112. */
 final class RebuildCodec {
-    /** Shares a number with a stream's owed factor. A registry of the fourth release refuses so high a factor. */
-    private static final int AWAITS_MARK = 0x40;
-
     private static final Union<RebuildStep> STEPS = steps();
 
     private RebuildCodec() {}
@@ -68,6 +65,11 @@ final class RebuildCodec {
                 RebuildStep.Streams.class,
                 in -> new RebuildStep.Streams(in.list(RebuildCodec::readStream)),
                 (step, out) -> out.list(step.streams(), RebuildCodec::writeStream));
+        codec.add(
+                10,
+                RebuildStep.CatchingUp.class,
+                in -> new RebuildStep.CatchingUp(readStream(in)),
+                (step, out) -> writeStream(step.stream(), out));
         codec.add(
                 4,
                 RebuildStep.Settings.class,
@@ -132,14 +134,10 @@ final class RebuildCodec {
     }
 
     private static RebuildStep.Stream readStream(WireReader in) {
-        StreamName name = StreamName.read(in);
-        StreamRecord record = StreamRecord.read(in);
-        int owed = in.varint();
         return new RebuildStep.Stream(
-                name,
-                record,
-                owed & ~AWAITS_MARK,
-                (owed & AWAITS_MARK) != 0,
+                StreamName.read(in),
+                StreamRecord.read(in),
+                in.varint(),
                 NodeList.read(in),
                 NodeList.read(in),
                 in.bool() ? StreamMetadata.read(in) : null);
@@ -148,7 +146,7 @@ final class RebuildCodec {
     private static void writeStream(RebuildStep.Stream stream, WireWriter out) {
         stream.name().write(out);
         stream.record().write(out);
-        out.varint(stream.owedFactor() | (stream.awaitsMark() ? AWAITS_MARK : 0));
+        out.varint(stream.owedFactor());
         stream.leftOn().write(out);
         stream.excluded().write(out);
         Optionals.write(stream.metadata(), out, StreamMetadata::write);

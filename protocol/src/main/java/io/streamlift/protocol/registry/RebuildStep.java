@@ -66,7 +66,6 @@ public sealed interface RebuildStep {
      * A stream, with the record that it goes on under.
      *
      * @param owedFactor the factor that repair is to give it back, or 0
-     * @param awaitsMark whether a member says that they have yet to catch up after an exclusion
      * @param leftOn the nodes outside its quorum that still have a copy
      * @param excluded those of them whose copies may have acknowledged events that the stream has gone on without
      */
@@ -74,24 +73,23 @@ public sealed interface RebuildStep {
             StreamName name,
             StreamRecord record,
             int owedFactor,
-            boolean awaitsMark,
             NodeList leftOn,
             NodeList excluded,
-            @Nullable StreamMetadata metadata) {
+            @Nullable StreamMetadata metadata) {}
+
+    /** A stream whose members say that they have yet to catch up after an exclusion. Needs the fifth cluster version. */
+    record CatchingUp(Stream stream) implements RebuildStep {
         /** The former factor is not known, so it is taken to be the highest. */
         public LastExclusion lastExclusion() {
-            return LastExclusion.assumed(record, awaitsMark ? Limits.MAX_FACTOR : owedFactor);
+            return LastExclusion.assumed(stream.record, Limits.MAX_FACTOR);
         }
 
         /** The members that cannot go on without one of those that are gone, although they are a majority. */
         public NodeList strandedWithout(IntPredicate gone) {
-            NodeList rest = record.quorum().filter(gone.negate());
-            return awaitsMark
-                            && record.quorum().majority(rest::contains)
-                            && !LastExclusion.suffice(
-                                    rest.size(),
-                                    record.factor(),
-                                    lastExclusion().formerFactor())
+            NodeList quorum = stream.record.quorum();
+            NodeList rest = quorum.filter(gone.negate());
+            return quorum.majority(rest::contains)
+                            && !LastExclusion.suffice(rest.size(), quorum.size(), Limits.MAX_FACTOR)
                     ? rest
                     : NodeList.EMPTY;
         }

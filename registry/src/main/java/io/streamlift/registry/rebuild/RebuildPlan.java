@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,12 @@ public final class RebuildPlan {
         this.export = export;
         roster = new Roster(inventories, export == null ? null : export.head(), without);
         feed = roster.feed();
-        new RecordMerge(roster, export).forEach(this::count);
+        new RecordMerge(roster, export)
+                .forEach(
+                        stream -> count(stream, false),
+                        step -> count(
+                                step.stream(),
+                                !step.strandedWithout(this::isGone).isEmpty()));
         obstacles = roster.obstacles();
     }
 
@@ -136,14 +141,16 @@ public final class RebuildPlan {
         sender.await();
     }
 
-    private void count(RebuildStep.Stream stream) {
+    private boolean isGone(int node) {
+        return !roster.goesOn(node);
+    }
+
+    private void count(RebuildStep.Stream stream, boolean isStranded) {
         StreamRecord record = stream.record();
         streams++;
         roster.noteListed(record.nodes().stream().max().orElseThrow());
         awaitingReset += record.recovery().awaitsReset() ? 1 : 0;
-        IntPredicate gone = id -> !roster.goesOn(id);
-        if ((Quorums.isLost(record.quorum(), gone)
-                        || !stream.strandedWithout(gone).isEmpty())
+        if ((isStranded || Quorums.isLost(record.quorum(), this::isGone))
                 && !record.retention().deleted()
                 && ++lost <= MAX_NAMED) {
             firstLost.add(stream.name());
@@ -173,7 +180,7 @@ public final class RebuildPlan {
             batch.clear();
             bytes[0] = 0;
         };
-        new RecordMerge(roster, export).forEach(stream -> {
+        Consumer<RebuildStep.Stream> gather = stream -> {
             batch.add(stream);
             bytes[0] += BYTES_BESIDE_NAME
                     + stream.name().utf8().length
@@ -184,7 +191,8 @@ public final class RebuildPlan {
             if (bytes[0] >= STEP_BYTES) {
                 flush.run();
             }
-        });
+        };
+        new RecordMerge(roster, export).forEach(gather, sender::send);
         flush.run();
     }
 }

@@ -82,7 +82,8 @@ final class RecordMerge {
                 .forEach(inventories::add);
     }
 
-    void forEach(Consumer<RebuildStep.Stream> action) {
+    /** Gives each stream to one of the two. */
+    void forEach(Consumer<RebuildStep.Stream> usual, Consumer<RebuildStep.CatchingUp> catchingUp) {
         List<Held> copies = new ArrayList<>();
         for (StreamName stream = lowestName(); stream != null; stream = lowestName()) {
             copies.clear();
@@ -97,9 +98,22 @@ final class RecordMerge {
                     export != null && export.hasNext() && export.name().equals(stream) ? export.take() : null;
             StreamRecord highest = highestOf(stream, copies, exported);
             if (highest.exists()) {
-                action.accept(rebuilt(stream, pastMissingEpochs(unlessOvertaken(highest, copies)), copies, exported));
+                var merged = rebuilt(stream, pastMissingEpochs(unlessOvertaken(highest, copies)), copies, exported);
+                if (isCatchingUp(merged.record(), copies)) {
+                    catchingUp.accept(new RebuildStep.CatchingUp(merged));
+                } else {
+                    usual.accept(merged);
+                }
             }
         }
+    }
+
+    /** At the highest factor, only an exclusion that broke off can have made a member wait. */
+    private static boolean isCatchingUp(StreamRecord record, List<Held> copies) {
+        return record.factor() < Limits.MAX_FACTOR
+                && copies.stream()
+                        .anyMatch(copy ->
+                                copy.entry.awaitsStayers() && record.quorum().contains(copy.node));
     }
 
     private @Nullable StreamName lowestName() {
@@ -175,10 +189,6 @@ final class RecordMerge {
                 stream,
                 record,
                 owedFactor > record.factor() ? owedFactor : 0,
-                record.factor() < Limits.MAX_FACTOR
-                        && copies.stream()
-                                .anyMatch(copy -> copy.entry.awaitsStayers()
-                                        && record.quorum().contains(copy.node)),
                 leftOn,
                 leftOn.filter(roster::wasExcluded),
                 exported == null ? null : metadataOf(exported, record.retention()));

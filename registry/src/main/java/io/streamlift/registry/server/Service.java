@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.Actor;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -157,6 +158,7 @@ final class Service {
     /** Not null for a command that a member of the fourth release could not read in the log. */
     private static @Nullable String whatNeedsFifthVersion(RegistryRequest request) {
         return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
+            case AdminRequest.Rebuild(var _, RebuildStep.CatchingUp _) -> "a stream that is catching up can be rebuilt";
             case NodeRequest.Change change
             when change.changes().stream().anyMatch(RecordChange.MarkCommitted.class::isInstance) ->
                 "the end of an exclusion is recorded";

@@ -14,6 +14,7 @@ import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AdminRequest.SetRetentionDefault;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.Exclusion;
+import io.streamlift.protocol.registry.LastExclusion;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -82,7 +83,13 @@ final class RebuildCommands {
         switch (step) {
             case RebuildStep.Begin _ -> {}
             case RebuildStep.Nodes(var batch) -> batch.forEach(this::add);
-            case RebuildStep.Streams(var batch) -> batch.forEach(this::add);
+            case RebuildStep.Streams(var batch) ->
+                batch.forEach(saved -> add(saved, LastExclusion.assumed(saved.record(), saved.owedFactor())));
+            case RebuildStep.CatchingUp catchingUp -> {
+                require(tables.globals.hasFifthVersion(), "this registry is of an earlier release");
+                add(catchingUp.stream(), catchingUp.lastExclusion());
+                awaitRetiredStayer(catchingUp);
+            }
             case RebuildStep.Settings(int defaultFactor, long graceMillis) -> {
                 Rejection.requireFactor(defaultFactor, Limits.MAX_FACTOR);
                 tables.globals.defaultFactor = defaultFactor;
@@ -139,7 +146,7 @@ final class RebuildCommands {
         }
     }
 
-    private void add(RebuildStep.Stream saved) {
+    private void add(RebuildStep.Stream saved, LastExclusion last) {
         StreamName stream = saved.name();
         StreamRecord record = saved.record();
         if (tables.records.current(stream).record().exists()) {
@@ -159,8 +166,7 @@ final class RebuildCommands {
         Row row = new Row(record, 0, 0, 0, List.of(), 0, 0, saved.leftOn(), 0, 0, null, false)
                 .withOwedFactor(saved.owedFactor());
         if (tables.globals.hasFifthVersion()) {
-            row = row.withLastExclusion(saved.lastExclusion());
-            awaitRetiredStayer(saved);
+            row = row.withLastExclusion(last);
         }
         tables.records.replace(stream, Row.NONE, row);
         tables.census.add(Shape.of(row), 1);
@@ -182,9 +188,9 @@ final class RebuildCommands {
         }
     }
 
-    private void awaitRetiredStayer(RebuildStep.Stream saved) {
-        NodeList stranded = saved.strandedWithout(id -> nodes.get(id).isRetired());
-        saved.record().quorum().stream()
+    private void awaitRetiredStayer(RebuildStep.CatchingUp step) {
+        NodeList stranded = step.strandedWithout(id -> nodes.get(id).isRetired());
+        step.stream().record().quorum().stream()
                 .mapToObj(nodes::get)
                 .filter(member -> member.isRetired() && !stranded.all(member.unvouched::contains))
                 .forEach(member -> nodes.setUnvouched(member.id(), member.unvouched.union(stranded)));
