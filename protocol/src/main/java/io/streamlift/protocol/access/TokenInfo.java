@@ -3,6 +3,8 @@ package io.streamlift.protocol.access;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * What the cluster knows of a token, which is not enough to use it.
@@ -22,6 +24,9 @@ public record TokenInfo(
         TokenLimits limits,
         long expiresMillis) {
     public static final long NEVER = 0;
+
+    /** Every node fetches the whole table after each change, and this keeps it within one frame. */
+    public static final int MAX_IN_CLUSTER = 1_000;
 
     private static final int REVOKED = 1;
 
@@ -61,6 +66,15 @@ public record TokenInfo(
         if (expiresMillis != NEVER) {
             out.fixed64(expiresMillis);
         }
+    }
+
+    /** Saved tokens together with later revocations, by id. A revocation of another token with a saved one's id is another cluster's. */
+    public static List<TokenInfo> withRevocations(List<TokenInfo> saved, List<TokenInfo> revoked) {
+        Map<Long, TokenInfo> byId = new TreeMap<>();
+        saved.forEach(token -> byId.put(token.id, token));
+        revoked.forEach(
+                token -> byId.merge(token.id, token, (own, later) -> own.digest.equals(later.digest) ? later : own));
+        return List.copyOf(byId.values());
     }
 
     /** A revoked token has no limits. */

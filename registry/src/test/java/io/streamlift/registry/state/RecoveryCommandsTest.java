@@ -304,7 +304,7 @@ class RecoveryCommandsTest {
     }
 
     @Test
-    void aRestoreGivesWayOnlyToOneOfItsOwnEpochAndAForcedRecoveryToNone() {
+    void aRestoreOrARecoveryGivesWayOnlyToARestoreOfItsOwnEpoch() {
         ForcedRecovery first = ForcedRecovery.NONE.thenRestored(9, 2, GoneIds.NONE);
         ForcedRecovery later = ForcedRecovery.NONE.thenRestored(9, 5, GoneIds.NONE);
         StreamName restored = StreamName.of("restored");
@@ -319,8 +319,12 @@ class RecoveryCommandsTest {
         ForcedRecovery other = ForcedRecovery.NONE.thenRestored(2, 5, GoneIds.NONE);
         assertThat(scene.rejection(new AdminRequest.RecordRestore(restored, 10, other)))
                 .contains("takes only");
-        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 2, other)))
+        assertThat(scene.rejection(new AdminRequest.RecordRestore(STREAM, 2, later)))
                 .contains("takes only");
+        scene.ask(new AdminRequest.RecordRestore(
+                STREAM, 2, scene.record(STREAM).recovery().restoringTo(9)));
+        assertThat(scene.record(STREAM).recovery().modeAt(4)).isEqualTo(new StreamMode.Restoring(9));
+        assertThat(scene.record(STREAM).recovery().modeAt(9)).isEqualTo(new StreamMode.AwaitingReset(4));
     }
 
     @ParameterizedTest
