@@ -17,6 +17,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +118,19 @@ class CatchUpAfterExclusionTest {
         cluster.healAndVerify();
         stream.recover(stream.planRecovery(List.of()), c);
         assertThat(stream.readAll()).startsWith("first", LAST);
+    }
+
+    /** A salvage goes by the same notes. */
+    @Test
+    void theNodesDoNotNoteThatItsDirectoryCanBeDoneWithout() {
+        breakOffTheCatchUp(FIVE);
+        c.retireKeepingDisk();
+        cluster.runFor(ofSeconds(10));
+
+        c.wipeDisk();
+        cluster.nodes().forEach(SimNode::crash);
+
+        assertThat(new SimRebuild(cluster).plan(null, Set.of()).obstacles()).containsOnlyKeys(c.id());
     }
 
     @Test
