@@ -133,7 +133,14 @@ public final class StreamliftClient implements AutoCloseable {
      * event is stored as an empty one, and the record of an erasure as an ordinary event.
      */
     public CompletableFuture<AppendResult> append(StreamName stream, long expected, EventBlock events) {
-        return appendAsItIs(stream, expected, events.hasMarks() ? EventBlock.of(events.toEvents(0).stream().map(StoredEvent::event).toList()) : events);
+        return appendAsItIs(
+                stream,
+                expected,
+                events.hasMarks()
+                        ? EventBlock.of(events.toEvents(0).stream()
+                                .map(StoredEvent::event)
+                                .toList())
+                        : events);
     }
 
     CompletableFuture<AppendResult> appendAsItIs(StreamName stream, long expected, EventBlock events) {

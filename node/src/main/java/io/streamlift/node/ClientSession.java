@@ -132,7 +132,7 @@ public final class ClientSession {
                 caller.send(new Response.HeldEvents(
                         id, Objects.requireNonNull(node.get()).agent().heldEventsOf(owner)));
             case Request.AskWiped ask ->
-                caller.send(Objects.requireNonNull(node.get()).agent().answer(ask));
+                Objects.requireNonNull(node.get()).agent().answer(ask, caller::send);
             case Request.AskVersion(long id) ->
                 caller.send(new Response.Version(id, context.membership.clusterVersion()));
             case Request.Collect collect ->

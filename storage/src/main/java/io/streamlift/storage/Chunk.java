@@ -23,6 +23,13 @@ public record Chunk(
         return firstPosition + events.count();
     }
 
+    /** This chunk without its events before a position, which must lie before its end. */
+    public Chunk from(long position) {
+        return position <= firstPosition
+                ? this
+                : new Chunk(position, label, events.slice((int) (position - firstPosition), events.count()));
+    }
+
     /** As {@link EventBlock#erase}. A changed chunk is no longer what its block holds. */
     public Chunk erase(LongPredicate positions) {
         EventBlock masked = events.erase(firstPosition, positions);

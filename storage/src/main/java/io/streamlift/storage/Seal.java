@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param discardAbove first, the stream's chunks that end above this position are deleted: {@link #DROP_ALL}, {@link
  *     #KEEP_ALL}, or a position after which the history is about to be written again, perhaps differently
- * @param truncateBelow chunks that end at or before this position, these included, are deleted; one that straddles it
- *     stays. Give it when it has risen, and with a mend of the chunk that straddles it, whose start then needs none. Otherwise give 0
+ * @param truncateBelow the events below this position, those of this seal included, are deleted. A chunk that straddles it
+ *     loses its start when it is next written. Give it when it has risen, and with a mend of the chunk that straddles it, whose start then needs none. Otherwise give 0
  * @param chunks committed events to add. They normally continue the stream's history. To mend damage they may also
  *     overlap it, on other boundaries, and reads must then prefer whichever copy is intact
  * @param unsettled whether {@link ShardStorage#scanUnsettled} should list the replica

@@ -138,6 +138,9 @@ public interface ShardStorage {
      */
     void wipe(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done);
 
+    /** Lowers what {@link NodeStorage#wipedBeforeMillis} is to give, also after the wipe under way. Only the shard that wipes calls this. */
+    void takeBackWipe(long coversMillis);
+
     /** Lists a page of all shards' sealed states in name order. {@link SealedState#resumeAfter} says if there are more. */
     void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);
 

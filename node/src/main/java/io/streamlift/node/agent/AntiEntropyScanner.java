@@ -1,11 +1,13 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.node.loop.Passes;
+import io.streamlift.node.loop.Recurring;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.registry.NodeHealth;
-import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.SealedState;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * Goes round the replicas that storage lists as unsettled. This is how a replica that missed entries converges with no
@@ -21,12 +23,13 @@ final class AntiEntropyScanner {
 
     private final Shards shards;
     private final ShardContext home;
+    private final Recurring sweeps;
     private long returnsSeen = -1;
     private long thoroughUntilMillis;
     private long dueMillis = Long.MIN_VALUE;
-    private boolean sweeping;
 
-    AntiEntropyScanner(Shards shards) {
+    AntiEntropyScanner(Shards shards, Passes passes) {
+        sweeps = passes.add("the sweep of unsettled replicas", Stat.SWEEP_PASS_SECONDS);
         this.shards = shards;
         this.home = shards.home();
     }
@@ -37,39 +40,34 @@ final class AntiEntropyScanner {
         boolean wanted = home.nowMillis() >= dueMillis
                 || !reported.isProven()
                 || reported.lagging().count(home.peers::takesEvents) > 0;
-        if (sweeping || !wanted) {
+        if (sweeps.isUnderWay() || !wanted) {
             return;
         }
-        sweeping = true;
         if (home.peers.returns() != returnsSeen) {
             returnsSeen = home.peers.returns();
             thoroughUntilMillis = home.nowMillis() + THOROUGH_MILLIS;
         }
         boolean thorough = home.nowMillis() < thoroughUntilMillis;
-        shards.ask((shard, ready) -> shard.antiEntropy().beginSweep(ready), () -> page(null, thorough));
+        var scan = new StateScan(
+                home.storage::scanUnsettled,
+                PAGE,
+                PAGE_PAUSE_MILLIS,
+                (states, done) -> settle(states, thorough, done),
+                last -> last.endPass(this::finish));
+        sweeps.begin(attempt ->
+                shards.ask((shard, ready) -> shard.antiEntropy().beginSweep(ready), () -> attempt.next(0, scan)));
     }
 
-    private void page(@Nullable StreamName after, boolean thorough) {
-        home.storage.scanUnsettled(
-                after,
-                PAGE,
-                states -> shards.share(
-                        states,
-                        SealedState::stream,
-                        (shard, share, done) -> shard.antiEntropy().settle(share, thorough, done),
-                        () -> {
-                            StreamName resumeAfter = SealedState.resumeAfter(states, PAGE);
-                            if (resumeAfter == null) {
-                                finish();
-                            } else {
-                                home.host.schedule(PAGE_PAUSE_MILLIS, () -> page(resumeAfter, thorough));
-                            }
-                        }));
+    private void settle(List<SealedState> states, boolean thorough, Runnable done) {
+        shards.share(
+                states,
+                SealedState::stream,
+                (shard, share, shared) -> shard.antiEntropy().settle(share, thorough, shared),
+                done);
     }
 
     private void finish() {
         shards.tell(shard -> shard.antiEntropy().endSweep());
-        sweeping = false;
         dueMillis = home.nowMillis() + PASS_PAUSE_MILLIS;
     }
 }

@@ -3,10 +3,14 @@ package io.streamlift.node.agent;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.node.loop.Countdown;
+import io.streamlift.node.loop.Passes;
+import io.streamlift.node.loop.Recurring;
+import io.streamlift.node.loop.Recurring.Attempt;
 import io.streamlift.node.recovery.RecoveryCheck;
 import io.streamlift.node.recovery.RecoveryPlan;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -30,15 +34,16 @@ public final class DeletedStreamRecovery {
 
     private final Shards shards;
     private final ShardContext home;
+    private final Recurring passes;
     private long viewVersion;
     private long retired;
     private boolean isFirst;
     private boolean due;
-    private boolean passing;
     private long pauseMillis;
     private long nextPassMillis;
 
-    public DeletedStreamRecovery(Shards shards) {
+    public DeletedStreamRecovery(Shards shards, Passes all) {
+        passes = all.add("the recovery of deleted streams", Stat.RECOVERY_PASS_SECONDS);
         this.shards = shards;
         home = shards.home();
     }
@@ -49,10 +54,9 @@ public final class DeletedStreamRecovery {
         if (view.version() != viewVersion) {
             take(view);
         }
-        if (due && isFirst && !passing && home.nowMillis() >= nextPassMillis) {
+        if (due && isFirst && !passes.isUnderWay() && home.nowMillis() >= nextPassMillis) {
             due = false;
-            passing = true;
-            list(null);
+            passes.begin(attempt -> list(attempt, null));
         }
     }
 
@@ -75,28 +79,31 @@ public final class DeletedStreamRecovery {
         }
     }
 
-    private void list(@Nullable StreamName after) {
+    private void list(Attempt attempt, @Nullable StreamName after) {
         home.host.ask(new AdminRequest.ListStreams(StreamCondition.LOST, after, PAGE_STREAMS), reply -> {
             if (!(reply instanceof RegistryReply.Streams(var streams, var resumeAfter))) {
                 due = true;
-                goOn(null);
+                goOn(attempt, null);
                 return;
             }
             List<StreamEntry> deleted = streams.stream()
                     .filter(each -> each.record().retention().deleted())
                     .toList();
-            Runnable one = Countdown.of(deleted.size() + 1, () -> goOn(resumeAfter));
+            Runnable one = Countdown.of(deleted.size() + 1, () -> goOn(attempt, resumeAfter));
             deleted.forEach(each -> recover(each, one));
             one.run();
         });
     }
 
-    private void goOn(@Nullable StreamName resumeAfter) {
-        if (resumeAfter != null) {
-            home.host.schedule(PAGE_PAUSE_MILLIS, () -> list(resumeAfter));
-            return;
+    private void goOn(Attempt attempt, @Nullable StreamName resumeAfter) {
+        if (resumeAfter == null) {
+            attempt.endPass(this::rest);
+        } else {
+            attempt.next(PAGE_PAUSE_MILLIS, next -> list(next, resumeAfter));
         }
-        passing = false;
+    }
+
+    private void rest() {
         nextPassMillis = home.nowMillis() + pauseMillis;
         pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
     }

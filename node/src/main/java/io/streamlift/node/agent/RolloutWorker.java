@@ -3,9 +3,14 @@ package io.streamlift.node.agent;
 import io.streamlift.node.call.Caller;
 import io.streamlift.node.host.ClientLink;
 import io.streamlift.node.loop.Countdown;
+import io.streamlift.node.loop.Passes;
+import io.streamlift.node.loop.Recurring;
+import io.streamlift.node.loop.Recurring.Attempt;
+import io.streamlift.node.loop.Recurring.Step;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
+import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -33,12 +38,13 @@ final class RolloutWorker {
     private final Shards shards;
     private final ShardContext home;
     private final AtomicBoolean progressed = new AtomicBoolean();
+    private final Recurring passes;
     private long rollout;
-    private boolean inPass;
     private long pauseMillis;
     private long nextPassMillis;
 
-    RolloutWorker(Shards shards) {
+    RolloutWorker(Shards shards, Passes all) {
+        passes = all.add("the rollout of limits", Stat.ROLLOUT_PASS_SECONDS);
         this.shards = shards;
         this.home = shards.home();
     }
@@ -50,28 +56,29 @@ final class RolloutWorker {
             pauseMillis = 0;
             nextPassMillis = home.nowMillis();
         }
-        if (rollout != 0 && !inPass && home.nowMillis() >= nextPassMillis) {
-            inPass = true;
-            page(null, pauseMillis > 4 * FIRST_PAUSE_MILLIS);
+        if (rollout != 0 && !passes.isUnderWay() && home.nowMillis() >= nextPassMillis) {
+            boolean helps = pauseMillis > 4 * FIRST_PAUSE_MILLIS;
+            passes.begin(attempt -> page(attempt, null, helps));
         }
     }
 
-    private void page(@Nullable StreamName after, boolean helps) {
+    private void page(Attempt attempt, @Nullable StreamName after, boolean helps) {
         home.host.ask(new NodeRequest.FindOwedLimits(home.self(), after, helps), reply -> {
             if (reply instanceof RegistryReply.OwedLimits(var changes, var resumeAfter)) {
-                apply(changes, resumeAfter == null ? this::endPass : () -> page(resumeAfter, helps));
+                Step then = resumeAfter == null ? this::endPass : next -> page(next, resumeAfter, helps);
+                attempt.next(0, next -> apply(next, changes, then));
             } else {
-                endPass();
+                endPass(attempt);
             }
         });
     }
 
     /** It rests for as long as each batch took, so it slows down when the node or the registry does. */
-    private void apply(List<RecordChange.Retain> changes, Runnable then) {
+    private void apply(Attempt attempt, List<RecordChange.Retain> changes, Step then) {
         if (rollout == 0) {
-            endPass();
+            endPass(attempt);
         } else if (changes.isEmpty()) {
-            then.run();
+            attempt.next(0, then);
         } else {
             int count = Math.min(BATCH, changes.size());
             long begunMillis = home.nowMillis();
@@ -79,8 +86,9 @@ final class RolloutWorker {
                     changes.subList(0, count),
                     RecordChange::stream,
                     (shard, share, done) -> request(shard, share, false, done),
-                    () -> home.host.schedule(
-                            home.nowMillis() - begunMillis, () -> apply(changes.subList(count, changes.size()), then)));
+                    () -> attempt.next(
+                            home.nowMillis() - begunMillis,
+                            next -> apply(next, changes.subList(count, changes.size()), then)));
         }
     }
 
@@ -114,8 +122,11 @@ final class RolloutWorker {
         }
     }
 
-    private void endPass() {
-        inPass = false;
+    private void endPass(Attempt attempt) {
+        attempt.endPass(this::rest);
+    }
+
+    private void rest() {
         pauseMillis =
                 Math.clamp(progressed.getAndSet(false) ? 0 : 2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
         nextPassMillis = home.nowMillis() + pauseMillis;

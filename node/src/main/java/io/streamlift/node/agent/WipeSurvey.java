@@ -4,6 +4,7 @@ import io.streamlift.node.background.Trimmer;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.log.StreamLog;
 import io.streamlift.node.loop.Countdown;
+import io.streamlift.node.loop.Recurring.Attempt;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replica.TimeSearch;
 import io.streamlift.node.shard.Shards;
@@ -22,14 +23,8 @@ import org.jspecify.annotations.Nullable;
  * to be gone, and for the events that the node holds as a witness.
  */
 final class WipeSurvey {
-    private static final int PAGE = 512;
-    private static final long PAGE_PAUSE_MILLIS = 20;
     private static final long LOOK_AGAIN_MILLIS = 1_000;
     private static final int MAX_WAITING = 10_000;
-
-    interface Timer {
-        void after(long delayMillis, Runnable task);
-    }
 
     interface Outcome {
         /**
@@ -38,13 +33,12 @@ final class WipeSurvey {
          * @param keepsYoungEvents whether deleted events are still stored for the sake of their ids, having been born after its horizon
          * @param waiting what it has given up waiting for, if anything
          */
-        void surveyed(boolean keepsYoungEvents, @Nullable String waiting);
+        void surveyed(Attempt attempt, boolean keepsYoungEvents, @Nullable String waiting);
     }
 
     private final Shards shards;
     private final ShardContext home;
     private final NodeStorage storage;
-    private final Timer timer;
     private final long horizon;
     private final List<WitnessStatement> held;
 
@@ -55,44 +49,45 @@ final class WipeSurvey {
     private boolean keepsYoungEvents;
 
     /** All replicas must just have been sealed. It waits for the deleted events that were born before the horizon, by the age clock. */
-    WipeSurvey(Shards shards, NodeStorage storage, Timer timer, long horizon) {
+    WipeSurvey(Shards shards, NodeStorage storage, long horizon) {
         this.shards = shards;
         this.home = shards.home();
         this.storage = storage;
-        this.timer = timer;
         this.horizon = horizon;
         held = storage.heldEvents();
     }
 
-    void run(Outcome outcome) {
-        page(null, () -> await(home.nowMillis() + Wiper.PATIENCE_MILLIS, outcome));
+    void run(Attempt attempt, Outcome outcome) {
+        attempt.next(
+                0,
+                StateScan.of(
+                        home.storage,
+                        this::page,
+                        next -> await(next, home.nowMillis() + Wiper.PATIENCE_MILLIS, outcome)));
     }
 
-    private void page(@Nullable StreamName after, Runnable done) {
-        home.storage.scanStates(after, PAGE, states -> {
-            List<StreamName> open = states.stream()
-                    .map(each -> ReplicaState.of(each.stream(), each.state()))
-                    .filter(state -> Trimmer.storesDeletedEvents(state)
-                            || Trimmer.isDue(state, home.clock)
-                            || awaited(state) != null)
-                    .map(ReplicaState::stream)
-                    .toList();
-            StreamName resumeAfter = SealedState.resumeAfter(states, PAGE);
-            look(
-                    open,
-                    () -> timer.after(PAGE_PAUSE_MILLIS, resumeAfter == null ? done : () -> page(resumeAfter, done)));
-        });
+    private void page(List<SealedState> states, Runnable done) {
+        List<StreamName> open = states.stream()
+                .map(each -> ReplicaState.of(each.stream(), each.state()))
+                .filter(state -> Trimmer.storesDeletedEvents(state)
+                        || Trimmer.isDue(state, home.clock)
+                        || awaited(state) != null)
+                .map(ReplicaState::stream)
+                .toList();
+        look(open, done);
     }
 
-    private void await(long untilMillis, Outcome outcome) {
+    private void await(Attempt attempt, long untilMillis, Outcome outcome) {
         String reason =
                 waiting.isEmpty() ? stillHeld() : waiting.values().iterator().next();
         if (reason != null && home.nowMillis() < untilMillis) {
             List<StreamName> streams = List.copyOf(waiting.keySet());
             waiting.clear();
-            timer.after(LOOK_AGAIN_MILLIS, () -> look(streams, () -> await(untilMillis, outcome)));
+            attempt.next(
+                    LOOK_AGAIN_MILLIS,
+                    again -> look(streams, () -> again.next(0, next -> await(next, untilMillis, outcome))));
         } else {
-            outcome.surveyed(keepsYoungEvents, reason == null ? overflow : reason);
+            outcome.surveyed(attempt, keepsYoungEvents, reason == null ? overflow : reason);
         }
     }
 

@@ -1,22 +1,27 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.node.agent.WipeClock.Moment;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.node.loop.Passes;
+import io.streamlift.node.loop.Recurring;
+import io.streamlift.node.loop.Recurring.Attempt;
+import io.streamlift.node.loop.Recurring.Step;
+import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Stat;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.ClusterStatus;
-import io.streamlift.protocol.registry.Readiness;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.storage.NodeStorage;
 import io.streamlift.storage.SealedState;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * answered before it began.
  *
  * <pre>
- * begun -> the registry says that the node has caught up -> every replica has let go ({@link WipeSurvey}) -> sealed -> storage wiped
+ * begun -> the node has caught up ({@link CatchUpProof}) -> every replica has let go ({@link WipeSurvey}) -> sealed -> storage wiped
  * </pre>
  *
  * A round that waits too long at either of the first two steps goes on without them, so one stuck stream keeps no other's bytes on the disk.
@@ -36,8 +41,11 @@ import org.slf4j.LoggerFactory;
 final class Wiper {
     private static final Logger LOG = LoggerFactory.getLogger(Wiper.class);
 
-    /** By then a leader has sealed a stream that this node lags in, found it in a sweep, and told the registry. */
-    private static final long LAG_SHOWS_MILLIS = 16_000;
+    /** A round does nothing for so long. Events that were on their way arrive meanwhile, and it covers this much more than it claims. */
+    private static final long SLACK_MILLIS = 10_000;
+
+    /** An answer waits this long at most for other machines' timers. */
+    private static final long TIME_CHECK_MILLIS = 1_500;
 
     private static final long ASK_AGAIN_MILLIS = 2_000;
     static final long PATIENCE_MILLIS = 120_000;
@@ -51,10 +59,13 @@ final class Wiper {
     /** The fractions of its multiples lie far apart, however many are taken. */
     private static final double GOLDEN_RATIO = 1.618033988749895;
 
-    /** A running replica has freed a deleted event by then. It waits four minutes at most for the id, and then for the next scan of its streams. */
-    private static final long UNFREED_MILLIS = 900_000;
+    /** How far the time goes back at least for deleted events that are copied in, whose ages may be too small. A crash cannot lose that much. */
+    private static final long TAKEN_BACK_MILLIS = 900_000;
 
-    private static final long NEVER = Long.MIN_VALUE;
+    /** The numbers of comparisons lie above those of boots. Each has some bits of the boot, and some of a count. */
+    private static final int FIRST_COMPARISON = 1 << 30;
+
+    private static final int COUNT_BITS = 20;
 
     private final Shards shards;
     private final ShardContext home;
@@ -64,60 +75,96 @@ final class Wiper {
     /** It differs from node to node, so that nodes which start together do not load their disks together. */
     private final long periodMillis;
 
-    private final BooleanSupplier stopped;
+    /** The rest after a start, and after a round whose time may have to be taken back. */
+    private final long shortRestMillis;
+
+    private final Recurring rounds;
+    private final WipeClock clock;
+
+    /** What the last complete round covers, or null if none is known. */
+    private @Nullable Moment covered;
+
+    /** When the round under way, or else the last, began; and what it covers if it is complete. */
+    private Moment began;
+
+    private Moment covering;
 
     // These go by the monotonic clock.
     private final long startedMillis;
-    private long coveredMillis;
-    private long coveringMillis = NEVER;
     private long restUntilMillis;
-    private long beganMillis = NEVER;
-    private long endedMillis = NEVER;
+    private long endedMillis = Long.MIN_VALUE;
 
-    private long deletedCopies;
+    private @Nullable CatchUpProof proof;
+    private int comparisons;
     private String progress = "";
 
     /** Why the round under way, or else the last, is not complete. */
     private @Nullable String obstacle;
 
-    Wiper(Shards shards, NodeStorage storage, long withinMillis, BooleanSupplier stopped) {
+    Wiper(Shards shards, NodeStorage storage, long withinMillis, Passes passes, LongSupplier registryWallMillis) {
         this.shards = shards;
         this.home = shards.home();
         this.storage = storage;
         this.withinMillis = withinMillis;
-        this.stopped = stopped;
+        rounds = passes.add("the wipe", Stat.WIPE_PASS_SECONDS);
+        clock = new WipeClock(home, registryWallMillis);
         startedMillis = home.nowMillis();
         double spread = 1 + (home.self() * GOLDEN_RATIO) % 1;
         periodMillis = (long) (spread * withinMillis / 6);
-        restUntilMillis = startedMillis + (long) (spread * Math.min(START_REST_MILLIS, withinMillis / 12));
-        long savedMillis = storage.wipedBeforeMillis();
-        long ageMillis = home.host.wallMillis() - savedMillis;
-        // A directory holds nothing before its first boot. A time that is yet to come shows only that a clock was
-        // wrong.
-        coveredMillis = home.membership.boot() == 1
-                ? startedMillis
-                : savedMillis > 0 && ageMillis >= 0 ? startedMillis - ageMillis : NEVER;
+        shortRestMillis = (long) (spread * Math.min(START_REST_MILLIS, withinMillis / 12));
+        restUntilMillis = startedMillis + shortRestMillis;
+        began = clock.now();
+        covering = began;
+        // A directory holds nothing before its first boot.
+        covered = home.membership.boot() == 1
+                ? began.minus(WipeClock.TOLERANCE_MILLIS)
+                : clock.restore(storage.wipedBeforeMillis());
     }
 
     void tick() {
-        noteDeletedCopies();
-        long known = coveredMillis == NEVER ? home.nowMillis() - startedMillis : ageMillis();
+        noteGoneEvents();
+        long known = covered == null ? home.nowMillis() - startedMillis : ageMillis();
         home.stats.set(Stat.WIPE_OVERDUE_SECONDS, Math.max(0, known - withinMillis) / 1000);
-        if (beganMillis == NEVER && ageMillis() >= periodMillis && home.nowMillis() >= restUntilMillis) {
+        if (proof != null) {
+            proof.tick();
+        }
+        if (!rounds.isUnderWay() && ageMillis() >= periodMillis && home.nowMillis() >= restUntilMillis) {
             begin();
         }
     }
 
-    Response.Wiped answer(Request.AskWiped question) {
-        noteDeletedCopies();
-        if (beganMillis == NEVER
+    void take(int peer, PeerMessage.Compared answer) {
+        if (proof != null) {
+            proof.take(peer, answer);
+        }
+    }
+
+    /** The question may have lain in a socket while this machine was suspended, with both its clocks, so other machines' timers are read first. */
+    void answer(Request.AskWiped question, Consumer<Response> answer) {
+        noteGoneEvents();
+        if (!rounds.isUnderWay()
                 && ageMillis() > question.maxAgeMillis()
                 && home.nowMillis() >= endedMillis + LEAST_REST_MILLIS) {
             begin();
         }
+        long arrivedMillis = home.nowMillis();
+        boolean[] answered = {false};
+        Runnable once = () -> {
+            if (!answered[0]) {
+                answered[0] = true;
+                answer.accept(report(question.id(), home.nowMillis() - arrivedMillis));
+            }
+        };
+        home.timeCheck.askMost(_ -> once.run());
+        home.host.schedule(TIME_CHECK_MILLIS, once);
+    }
+
+    /** The asker counts back from when it asked. */
+    private Response.Wiped report(long id, long waitedMillis) {
+        noteGoneEvents();
         return new Response.Wiped(
-                question.id(),
-                ageMillis(),
+                id,
+                covered == null ? Response.Wiped.NEVER : Math.max(0, ageMillis() - waitedMillis),
                 withinMillis,
                 obstacle == null ? progress : obstacle,
                 home.host.savedCopies().count(),
@@ -125,118 +172,135 @@ final class Wiper {
     }
 
     private long ageMillis() {
-        return coveredMillis == NEVER ? Response.Wiped.NEVER : home.nowMillis() - coveredMillis;
+        return covered == null ? Response.Wiped.NEVER : clock.millisSince(covered);
     }
 
     private void begin() {
-        beganMillis = home.nowMillis();
+        began = clock.now();
         obstacle = null;
         progress = "checking that it has caught up";
-        later(LAG_SHOWS_MILLIS, this::askRegistry);
+        rounds.begin(attempt -> attempt.next(SLACK_MILLIS, afterSealing(this::beginProof)));
     }
 
-    /** A copy that it has yet to drop may not even know that it has left, and hears of no erasure. */
-    private void askRegistry() {
-        home.host.ask(new AdminRequest.Status(), reply -> {
-            ClusterStatus.NodeStatus own = reply instanceof RegistryReply.Cluster(var status)
-                    ? status.nodes().stream()
-                            .filter(node -> node.info().id() == home.self())
-                            .findFirst()
-                            .orElse(null)
-                    : null;
-            String lacking = own == null ? "the registry does not answer" : lacking(own);
-            if (lacking != null && home.nowMillis() - beganMillis < PATIENCE_MILLIS) {
-                progress = lacking;
-                later(ASK_AGAIN_MILLIS, this::askRegistry);
-            } else {
-                obstacle = lacking;
-                progress = "checking its replicas";
-                later(0, this::survey);
-            }
-        });
+    private void beginProof(Attempt attempt) {
+        CatchUpProof begun = new CatchUpProof(shards, this::nextComparison);
+        proof = begun;
+        attempt.next(0, StateScan.of(home.storage, begun::include, next -> askRegistry(begun, next)));
     }
 
-    private static @Nullable String lacking(ClusterStatus.NodeStatus own) {
-        if (own.info().state() != NodeInfo.State.UP
-                || (own.readiness() != Readiness.READY && own.readiness() != Readiness.BACKLOGGED)) {
-            return "it may have missed changes, since it is not ready; see `streamlift node list`";
-        }
-        return own.toDrop() == 0 ? null : "it has yet to drop " + own.toDrop() + " copies of streams that have moved";
+    private int nextComparison() {
+        int count = comparisons++ & ((1 << COUNT_BITS) - 1);
+        return FIRST_COMPARISON | ((home.membership.boot() << COUNT_BITS | count) & (FIRST_COMPARISON - 1));
+    }
+
+    private void askRegistry(CatchUpProof asked, Attempt attempt) {
+        Set<Integer> compared = asked.compared();
+        home.host.ask(
+                new AdminRequest.Status(),
+                reply -> attempt.next(0, next -> {
+                    String missing = reply instanceof RegistryReply.Cluster(var status)
+                            ? asked.missing(status, compared)
+                            : "the registry does not answer";
+                    if (missing != null && !asked.hasEnded()) {
+                        progress = missing;
+                        next.next(ASK_AGAIN_MILLIS, again -> askRegistry(asked, again));
+                    } else {
+                        asked.end();
+                        proof = null;
+                        obstacle = missing;
+                        progress = "checking its replicas";
+                        survey(next);
+                    }
+                }));
     }
 
     /** Deleted events stay while their ids are needed. If it finds any, it looks again once all that exist now are that old. */
-    private void survey() {
+    private void survey(Attempt attempt) {
         long now = home.clock.now() + Births.MOST_SLACK_MILLIS;
-        survey(home.clock.judged() - Limits.ID_MEMORY_MILLIS, keepsYoungEvents -> {
+        survey(attempt, home.clock.judged() - Limits.ID_MEMORY_MILLIS, (next, keepsYoungEvents) -> {
             if (keepsYoungEvents && obstacle == null) {
                 progress = "deleted events stay until they are four minutes old, so that retries are recognised";
-                awaitAge(now, home.nowMillis() + Limits.ID_MEMORY_MILLIS + PATIENCE_MILLIS);
+                awaitAge(next, now, home.nowMillis() + Limits.ID_MEMORY_MILLIS + PATIENCE_MILLIS);
             } else {
-                wipe();
+                wipe(next);
             }
         });
     }
 
-    private void awaitAge(long horizon, long untilMillis) {
+    private void awaitAge(Attempt attempt, long horizon, long untilMillis) {
         if (home.clock.judged() - Limits.ID_MEMORY_MILLIS > horizon) {
-            surveyAgain(horizon);
+            surveyAgain(attempt, horizon);
         } else if (home.nowMillis() < untilMillis) {
-            later(ASK_AGAIN_MILLIS, () -> awaitAge(horizon, untilMillis));
+            attempt.next(ASK_AGAIN_MILLIS, next -> awaitAge(next, horizon, untilMillis));
         } else {
             obstacle = "it cannot tell how old deleted events are";
-            wipe();
+            wipe(attempt);
         }
     }
 
     /** A copy that has come in since the first survey may date its deleted events beyond the horizon, however long ago they were deleted. */
-    private void surveyAgain(long horizon) {
-        noteDeletedCopies();
-        long despiteCopiesMillis = coveringMillis;
-        survey(horizon, keepsYoungEvents -> {
-            coveringMillis = keepsYoungEvents ? Math.min(coveringMillis, despiteCopiesMillis) : coveringMillis;
-            wipe();
+    private void surveyAgain(Attempt attempt, long horizon) {
+        noteGoneEvents();
+        Moment despiteCopies = covering;
+        survey(attempt, horizon, (next, keepsYoungEvents) -> {
+            covering = keepsYoungEvents ? covering.orEarlier(despiteCopies) : covering;
+            wipe(next);
         });
     }
 
-    private void survey(long horizon, Consumer<Boolean> done) {
-        noteDeletedCopies();
-        coveringMillis = beganMillis;
-        sealAll(() -> new WipeSurvey(shards, storage, this::later, horizon).run((keepsYoungEvents, waiting) -> {
-            obstacle = obstacle == null ? waiting : obstacle;
-            done.accept(keepsYoungEvents);
-        }));
+    private void survey(Attempt attempt, long horizon, BiConsumer<Attempt, Boolean> done) {
+        noteGoneEvents();
+        covering = began;
+        attempt.next(
+                0,
+                afterSealing(first -> new WipeSurvey(shards, storage, horizon)
+                        .run(first, (next, keepsYoungEvents, waiting) -> {
+                            obstacle = obstacle == null ? waiting : obstacle;
+                            done.accept(next, keepsYoungEvents);
+                        })));
     }
 
-    private void wipe() {
+    private void wipe(Attempt attempt) {
         progress = "rewriting its files";
-        // A restart forgets which copies have come in since.
-        long savedMillis = home.host.wallMillis() - (home.nowMillis() - beganMillis) - UNFREED_MILLIS;
-        sealAll(() -> home.storage.wipe(Wiper::floorOf, obstacle == null ? savedMillis : 0, this::end));
+        attempt.next(
+                0,
+                afterSealing(next -> next.nextOnce(last -> {
+                    noteGoneEvents();
+                    long savedMillis =
+                            covering.orEarlier(began.minus(TAKEN_BACK_MILLIS)).toSave();
+                    home.storage.wipe(
+                            Wiper::floorOf,
+                            obstacle == null ? savedMillis : 0,
+                            wiped -> last.endPass(() -> end(wiped)));
+                })));
     }
 
     private void end(boolean wiped) {
         obstacle = wiped ? obstacle : "a damaged file cannot be rewritten until a peer has mended it";
         progress = "";
         if (obstacle == null) {
-            coveredMillis = Math.max(coveredMillis, coveringMillis);
+            covered = covering;
             home.stats.count(Stat.WIPES);
         } else {
             LOG.warn("Erased or deleted events may still be in this node's files: {}", obstacle);
         }
-        beganMillis = NEVER;
         endedMillis = home.nowMillis();
-        restUntilMillis = endedMillis + withinMillis / 12;
+        restUntilMillis = endedMillis + (obstacle == null ? shortRestMillis : withinMillis / 12);
     }
 
-    /** A copy brings the deleted events that its source has yet to free, and they may have been deleted before the last round began. */
-    private void noteDeletedCopies() {
-        long copies = IntStream.range(0, shards.count())
-                .mapToLong(index -> shards.get(index).context().stats.get(Stat.DELETED_PIECES_COPIED))
-                .sum();
-        if (copies != deletedCopies) {
-            deletedCopies = copies;
-            coveredMillis = Math.min(coveredMillis, home.nowMillis() - UNFREED_MILLIS);
-            coveringMillis = Math.min(coveringMillis, home.nowMillis() - UNFREED_MILLIS);
+    /** A copy brings the deleted events that its source has yet to free. All that is known of their deletion is that it followed their append. */
+    private void noteGoneEvents() {
+        long ageMillis = IntStream.range(0, shards.count())
+                .mapToLong(index -> shards.get(index).context().replicas.takeAgeOfGoneEvents())
+                .max()
+                .orElseThrow();
+        if (ageMillis >= 0) {
+            Moment appended = clock.now().minus(Math.max(ageMillis + SLACK_MILLIS, TAKEN_BACK_MILLIS));
+            covered = covered == null ? null : covered.orEarlier(appended);
+            covering = covering.orEarlier(appended);
+            if (ageMillis + SLACK_MILLIS > TAKEN_BACK_MILLIS) {
+                home.storage.takeBackWipe(appended.toSave());
+            }
         }
     }
 
@@ -244,15 +308,7 @@ final class Wiper {
         return ReplicaState.of(replica.stream(), replica.state()).log().floor();
     }
 
-    private void sealAll(Runnable done) {
-        shards.ask((shard, one) -> shard.context().sealer.sealAll(one), done);
-    }
-
-    private void later(long delayMillis, Runnable step) {
-        home.host.schedule(delayMillis, () -> {
-            if (!stopped.getAsBoolean()) {
-                step.run();
-            }
-        });
+    private Step afterSealing(Step step) {
+        return attempt -> shards.ask((shard, one) -> shard.context().sealer.sealAll(one), () -> attempt.next(0, step));
     }
 }

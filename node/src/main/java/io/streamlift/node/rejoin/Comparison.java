@@ -19,8 +19,8 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /** Pages through some peers' summaries of the streams that they share with this node, and picks out those that differ from its own. */
-final class Comparison {
-    interface Listener {
+public final class Comparison {
+    public interface Listener {
         /** Runs on the shard of those streams. {@code unsure} are those for which agreeing with the peer proves nothing. */
         void differ(Shard shard, List<Summary> theirs, Set<StreamName> unsure, Runnable done);
 
@@ -49,23 +49,27 @@ final class Comparison {
     private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
 
     Comparison(Shards shards, NodeList peers, Listener listener) {
+        this(shards, peers, shards.home().membership.boot(), listener);
+    }
+
+    /** It takes only the answers to questions with that number. */
+    public Comparison(Shards shards, NodeList peers, int number, Listener listener) {
         this.listener = listener;
         this.shards = shards;
         this.home = shards.home();
-        peers.stream()
-                .forEach(peer -> cursors.put(peer, new Cursor(new PeerMessage.Compare(home.membership.boot(), null))));
+        peers.stream().forEach(peer -> cursors.put(peer, new Cursor(new PeerMessage.Compare(number, null))));
     }
 
     int peersLeft() {
         return cursors.size();
     }
 
-    boolean isPending(int peer) {
+    public boolean isPending(int peer) {
         return cursors.containsKey(peer);
     }
 
     /** Asks again where an answer is overdue, and ends with the peers that are excused. */
-    void tick(IntPredicate excused) {
+    public void tick(IntPredicate excused) {
         for (int peer : List.copyOf(cursors.keySet())) {
             Cursor cursor = requireNonNull(cursors.get(peer));
             if (excused.test(peer)) {
@@ -80,14 +84,15 @@ final class Comparison {
         }
     }
 
-    void take(int peer, PeerMessage.Compared answer) {
+    /** Says whether the answer was awaited. */
+    public boolean take(int peer, PeerMessage.Compared answer) {
         Cursor cursor = cursors.get(peer);
         if (cursor == null || cursor.atEnd || !cursor.question.equals(answer.question())) {
-            return;
+            return false;
         }
         cursor.pagesOpen++;
         cursor.atEnd = answer.resumeAfter() == null;
-        cursor.question = new PeerMessage.Compare(home.membership.boot(), answer.resumeAfter());
+        cursor.question = new PeerMessage.Compare(answer.question().boot(), answer.resumeAfter());
         ask(peer, cursor);
         compare(answer.summaries(), new HashSet<>(answer.unsure()), () -> {
             if (cursor.pagesOpen-- == MAX_PAGES_OPEN) {
@@ -98,6 +103,7 @@ final class Comparison {
                 finish(peer);
             }
         });
+        return true;
     }
 
     /** Replicas whose sealed state agrees, as nearly all do, are never brought into memory. */

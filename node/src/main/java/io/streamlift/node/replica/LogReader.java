@@ -465,8 +465,7 @@ public final class LogReader {
                 .filter(run -> run.events().count() > 0 && run.firstPosition() < log.memoryStart())
                 .filter(run -> !run.end().isAfter(certain) && run.endPosition() > log.floor())
                 .filter(run -> run.endPosition() <= replica.state().endSharedWith(slice.committed()))
-                // P11: the peer may have yet to wipe what lies below the floor.
-                .map(run -> run.toChunk().erase(position -> position < log.floor()))
+                .map(Run::toChunk)
                 .toList();
         if (!chunks.isEmpty()
                 && mendRequests.close(

@@ -71,6 +71,7 @@ public enum Stat {
     FEED_DEBTS_SWEPT,
     WIPES,
     DELETED_PIECES_COPIED,
+    PASS_STEPS_REPEATED,
     REPLICAS_DOUBTED,
     REPLICAS_PROVEN,
     IDS_LOADED,
@@ -110,6 +111,16 @@ public enum Stat {
     AGE_CLOCK_LAG_SECONDS(true),
     PEERS_TO_COMPARE(true),
     UNPROVEN_REPLICAS(true),
+
+    /** Attempts at a step of recurring work that another has overtaken, and that have yet to end. One that never does is a bug. */
+    PASS_STEPS_UNANSWERED(true),
+
+    // For how long the pass of each kind of recurring work has been under way.
+    SWEEP_PASS_SECONDS(true),
+    RETENTION_PASS_SECONDS(true),
+    ROLLOUT_PASS_SECONDS(true),
+    RECOVERY_PASS_SECONDS(true),
+    WIPE_PASS_SECONDS(true),
 
     /** How far the last complete wipe is beyond the time that it must be within. */
     WIPE_OVERDUE_SECONDS(true);

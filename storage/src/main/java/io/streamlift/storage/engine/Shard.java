@@ -224,8 +224,13 @@ final class Shard implements ShardStorage {
 
     @Override
     public void wipe(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done) {
-        afterSealsDurable(
-                () -> running.wipe.run(floorOf, coversMillis, wiped -> loop.execute(() -> done.accept(wiped))));
+        running.wipe.expectToCover(coversMillis);
+        afterSealsDurable(() -> running.wipe.run(floorOf, wiped -> loop.execute(() -> done.accept(wiped))));
+    }
+
+    @Override
+    public void takeBackWipe(long coversMillis) {
+        running.wipe.takeBack(coversMillis);
     }
 
     @Override

@@ -37,6 +37,9 @@ final class Wipe {
     private final Lane lane;
     private final int paddingBytes;
 
+    /** What the wipe under way is to save, or 0. It belongs to the lane. */
+    private long coveringMillis;
+
     Wipe(Running running, Folder folder, Geometry geometry, Workers workers) {
         this.running = running;
         this.folder = folder;
@@ -57,17 +60,34 @@ final class Wipe {
         }
     }
 
+    /** Comes before each {@link #run}. */
+    void expectToCover(long coversMillis) {
+        lane.execute(() -> coveringMillis = coversMillis);
+    }
+
+    /** As {@link ShardStorage#takeBackWipe}. Where there is no room for a new file, the old one goes. */
+    void takeBack(long coversMillis) {
+        lane.execute(() -> {
+            coveringMillis = Math.min(coveringMillis, coversMillis);
+            if (load(folder) > coversMillis && !save(coversMillis)) {
+                folder.delete(FILE);
+            }
+        });
+    }
+
     /** The seals that it is to cover must be durable. */
-    void run(ToLongFunction<SealedState> floorOf, long coversMillis, Consumer<Boolean> done) {
+    void run(ToLongFunction<SealedState> floorOf, Consumer<Boolean> done) {
         running.journal.beginWipe();
         pad(() -> lane.until(
                 running.journal::isWiped,
-                () -> running.upkeep.wipe(floorOf, wiped -> {
-                    if (wiped && coversMillis > 0) {
-                        save(coversMillis);
-                    }
-                    done.accept(wiped);
-                })));
+                () -> running.upkeep.wipe(
+                        floorOf,
+                        wiped -> lane.execute(() -> {
+                            if (wiped && coveringMillis > 0) {
+                                save(coveringMillis);
+                            }
+                            done.accept(wiped);
+                        }))));
     }
 
     /** It ends with a batch beyond the stale segments, whose release is what lets a quiet journal go. */
@@ -79,14 +99,16 @@ final class Wipe {
         });
     }
 
-    private void save(long coversMillis) {
+    private boolean save(long coversMillis) {
         byte[] bytes = new byte[FILE_BYTES];
         Bytes.putLong(bytes, 0, coversMillis);
         Bytes.putInt(bytes, Long.BYTES, Checksums.of(bytes, 0, Long.BYTES));
         try {
             folder.replace(FILE, bytes);
+            return true;
         } catch (NoRoomException e) {
             LOG.debug("There is no room to note the wipe, so the next start will repeat it", e);
+            return false;
         }
     }
 }

@@ -14,11 +14,13 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * The tombstones of erased events (P11). The store finds the erasures among the chunks that it is given, and masks what it reads by the
- * tombstones of <b>all</b> layers. So a mend from a peer that had yet to learn of an erasure brings nothing back.
+ * The tombstones of erased events (P11). The store finds the erasures among the chunks that it is given, and masks what it reads and what it
+ * spills by the tombstones of <b>all</b> layers. So a mend from a peer that had yet to learn of an erasure brings nothing back.
  *
  * <p>In a run, a tombstone is a chunk of one position with no value, under a name of its own that sorts after every stream's. So the end of a
  * run shows whether it has any, its filter shows which streams do, and a merge treats them as it does chunks. A stream's cuts are repeated
@@ -49,7 +51,7 @@ public final class Erasures {
         List<SortedRun> holding = new ArrayList<>(0);
         byte[] name = null;
         for (SortedRun run : runs) {
-            if (isName(run.tables().getLast().info().lastName())) {
+            if (isAnyIn(run)) {
                 name = name == null ? nameOf(stream) : name;
                 if (run.mayHold(name, NameFilter.hash(name))) {
                     holding.add(run);
@@ -79,13 +81,41 @@ public final class Erasures {
 
     /** Takes consecutive chunks of the stream, and gives them without the content of erased events. */
     static List<Chunk> mask(Layers layers, StreamName stream, List<Chunk> chunks) {
-        List<SortedRun> runs = chunks.isEmpty() ? List.of() : runsOf(layers.history(), stream.utf8());
-        if (chunks.isEmpty()
-                || (runs.isEmpty() && layers.buffers().stream().noneMatch(buffer -> buffer.erases(stream)))) {
+        if (chunks.isEmpty()) {
             return chunks;
         }
-        long from = chunks.getFirst().firstPosition();
-        long toExclusive = chunks.getLast().endPosition();
+        Set<Long> erased = within(
+                layers,
+                stream,
+                chunks.getFirst().firstPosition(),
+                chunks.getLast().endPosition());
+        return erased.isEmpty()
+                ? chunks
+                : chunks.stream().map(chunk -> chunk.erase(erased::contains)).toList();
+    }
+
+    /** The same for the chunks that a buffer is about to write, which are in the order of a run and may overlap. */
+    static List<Place.Buffered> maskBuffered(Layers layers, StreamName stream, List<Place.Buffered> chunks) {
+        long from = chunks.stream().mapToLong(Place::first).min().orElseThrow();
+        NavigableSet<Long> erased =
+                new TreeSet<>(within(layers, stream, from, chunks.getLast().end()));
+        return chunks.stream()
+                .map(place -> erased.subSet(place.first(), place.end()).isEmpty()
+                        ? place
+                        : new Place.Whole(place.chunk().erase(erased::contains)))
+                .toList();
+    }
+
+    /** Whether the run has tombstones of any stream, or cuts of them. */
+    static boolean isAnyIn(SortedRun run) {
+        return isName(run.tables().getLast().info().lastName());
+    }
+
+    private static Set<Long> within(Layers layers, StreamName stream, long from, long toExclusive) {
+        List<SortedRun> runs = runsOf(layers.history(), stream.utf8());
+        if (runs.isEmpty() && layers.buffers().stream().noneMatch(buffer -> buffer.erases(stream))) {
+            return Set.of();
+        }
         Set<Long> erased = new HashSet<>();
         RangeTombstone cut = RangeTombstone.NONE;
         for (Memtable buffer : layers.buffers()) {
@@ -98,8 +128,6 @@ public final class Erasures {
             cut = added == null ? cut : cut.and(added.cut());
         }
         collect(runs, stream.utf8(), cut, from, toExclusive, erased);
-        return erased.isEmpty()
-                ? chunks
-                : chunks.stream().map(chunk -> chunk.erase(erased::contains)).toList();
+        return erased;
     }
 }

@@ -14,6 +14,7 @@ import io.streamlift.storage.table.UnreadableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,17 @@ public final class History {
 
     /** What cannot be read of a range that was found damaged, or null if it has since been mended or deleted. */
     public @Nullable DamagedRange stillDamaged(DamagedRange range) {
-        return store.<@Nullable DamagedRange>read(layers -> {
+        return stillDamaged(range, layers -> layers);
+    }
+
+    /** Whether a merge would still stop at the range. Only a mend or a deletion that has been spilled lets it pass. */
+    public boolean isDurablyDamaged(DamagedRange range) {
+        return stillDamaged(range, Layers::durable) != null;
+    }
+
+    private @Nullable DamagedRange stillDamaged(DamagedRange range, UnaryOperator<Layers> counted) {
+        return store.<@Nullable DamagedRange>read(all -> {
+            Layers layers = counted.apply(all);
             long from = Math.max(range.from(), layers.truncatedBelow(range.stream()));
             long at = intactEnd(layers, range.stream(), from, range.toExclusive());
             boolean damaged = at < range.toExclusive()

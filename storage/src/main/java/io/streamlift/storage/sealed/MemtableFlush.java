@@ -1,6 +1,7 @@
 package io.streamlift.storage.sealed;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.CompressedBlock;
 import io.streamlift.storage.table.Kind;
@@ -80,6 +81,10 @@ public final class MemtableFlush {
         /** What is written after all the streams, under the names of {@link Erasures}. */
         private final NavigableMap<byte[], Tombstones> tombstones = new TreeMap<>(Arrays::compareUnsigned);
 
+        /** Only a spill adds any, so this holds throughout. */
+        private final boolean runsHaveTombstones =
+                store.runs(Tree.HISTORY).stream().anyMatch(Erasures::isAnyIn);
+
         private int nextStream;
         private byte[] name = {};
         private List<Place.Buffered> chunks = List.of();
@@ -128,8 +133,12 @@ public final class MemtableFlush {
             states.add(name, Kind.STATE, latest.unsettled(), 0, 0, latest.bytes(), latest.at(), latest.sizeBytes());
             Memtable.Added added = buffer.added(stream);
             added.cut().writeTo(history, name);
-            noteTombstones(added.cut());
-            chunks = added.chunks();
+            boolean hasOlderTombstones = runsHaveTombstones
+                    && store.read(
+                            layers -> !Erasures.runsOf(layers.history(), name).isEmpty());
+            Collection<Long> positions = buffer.erased(name);
+            noteTombstones(hasOlderTombstones ? added.cut() : RangeTombstone.NONE, positions);
+            chunks = hasOlderTombstones || !positions.isEmpty() ? masked(added.chunks()) : added.chunks();
             nextChunk = 0;
             long bytes = 0;
             for (Place chunk : chunks) {
@@ -141,14 +150,20 @@ public final class MemtableFlush {
             }
         }
 
-        private void noteTombstones(RangeTombstone cut) {
-            Collection<Long> positions = buffer.erased(name);
-            boolean cutsOlder = !cut.equals(RangeTombstone.NONE)
-                    && store.read(
-                            layers -> !Erasures.runsOf(layers.history(), name).isEmpty());
-            if (cutsOlder || !positions.isEmpty()) {
-                tombstones.put(Erasures.nameOf(name), new Tombstones(cutsOlder ? cut : RangeTombstone.NONE, positions));
+        private void noteTombstones(RangeTombstone cutOfOlder, Collection<Long> positions) {
+            if (!cutOfOlder.equals(RangeTombstone.NONE) || !positions.isEmpty()) {
+                tombstones.put(Erasures.nameOf(name), new Tombstones(cutOfOlder, positions));
             }
+        }
+
+        /** P11: a chunk may come from a peer that had yet to learn of an erasure. A later buffer's tombstones are not durable, and do not count. */
+        private List<Place.Buffered> masked(List<Place.Buffered> added) {
+            return added.isEmpty()
+                    ? added
+                    : store.read(layers -> Erasures.maskBuffered(
+                            new Layers(List.of(buffer), layers.states(), layers.history()),
+                            StreamName.decode(name),
+                            added));
         }
 
         /** Writes the next chunk, or the block that it came in. */

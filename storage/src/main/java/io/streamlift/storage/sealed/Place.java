@@ -59,6 +59,29 @@ sealed interface Place {
         }
     }
 
+    /** The part of another that a truncation has left. */
+    record Truncated(long first, Buffered whole) implements Buffered {
+        @Override
+        public long end() {
+            return whole.end();
+        }
+
+        @Override
+        public int sizeBytes() {
+            return whole.sizeBytes();
+        }
+
+        @Override
+        public Chunk chunk() {
+            return whole.chunk().from(first);
+        }
+
+        @Override
+        public void writeTo(RunWriter out, byte[] name) {
+            new Whole(chunk()).writeTo(out, name);
+        }
+    }
+
     record Stored(SortedRun run, Entry entry) implements Place {
         @Override
         public long first() {

@@ -113,10 +113,11 @@ final class SealLog {
                 int length = Bytes.getInt(slab, at + Long.BYTES + Integer.BYTES);
                 at += CHUNK_HEADER_BYTES;
                 if (end > own.upTo() && !newer.deletes(end)) {
-                    chunks.add(
-                            length < 0
-                                    ? new Place.Whole(large.get(~length))
-                                    : new Place.Copied(first, end, slab, at, length));
+                    Place.Buffered chunk = length < 0
+                            ? new Place.Whole(large.get(~length))
+                            : new Place.Copied(first, end, slab, at, length);
+                    long floor = Math.max(own.upTo(), newer.upTo());
+                    chunks.add(first < floor ? new Place.Truncated(floor, chunk) : chunk);
                 }
                 at += Math.max(0, length);
             }

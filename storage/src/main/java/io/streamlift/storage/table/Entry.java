@@ -147,6 +147,12 @@ public final class Entry {
         return indexBytes() + (isCompressed() ? (int) ((long) extentBytes * length / blockBytes) : length);
     }
 
+    /** About how much of that its events between two positions take. */
+    public long storedBytesBetween(long from, long toExclusive) {
+        long events = Math.min(end, toExclusive) - Math.max(first(), from);
+        return events <= 0 ? 0 : (storedBytes() - indexBytes()) * events / count;
+    }
+
     /** Whether its extent is the other's, or lies directly after that, so that one read fetches both. */
     public boolean follows(Entry other) {
         return table == other.table && (offset == other.offset + other.extentBytes || sharesBlockWith(other));

@@ -1,11 +1,16 @@
 package io.streamlift.storage.table;
 
-/** What a layer deletes of a stream's history in older layers: chunks that end up to one position, or above another. */
+/** What a layer deletes of a stream's history in older layers: the events below one position, and the chunks that end above another. */
 public record RangeTombstone(long upTo, long above) {
     public static final RangeTombstone NONE = new RangeTombstone(0, Long.MAX_VALUE);
 
     public boolean deletes(long end) {
         return end <= upTo || end > above;
+    }
+
+    /** Whether it deletes some of the entry's events and leaves the rest. */
+    public boolean straddledBy(Entry entry) {
+        return entry.first() < upTo && !deletes(entry.end());
     }
 
     public boolean deletesAll() {

@@ -133,13 +133,14 @@ public final class SortedRun {
     }
 
     /**
-     * Tells, table by table, what the stream's chunks and ids take that end after one position and up to another. It reads only the part
+     * Tells, table by table, what the stream's chunks and ids take that end after one position and up to another, with the start of the chunk that straddles the second. It reads only the part
      * of the index that lists them, and none of a table that holds nothing else.
      */
     public void measure(byte[] name, long after, long upTo, ObjLongConsumer<Table> storedBytes) {
         for (Kind kind : after < upTo ? List.of(Kind.CHUNK, Kind.IDS) : List.<Kind>of()) {
             RunCursor cursor = RunCursor.lookingUp(this, name, kind, after + 1);
-            for (Entry entry = cursor.entry(); entry != null && entry.is(name, kind) && entry.end <= upTo; ) {
+            Entry entry = cursor.entry();
+            while (entry != null && entry.is(name, kind) && entry.end <= upTo) {
                 TableInfo table = entry.table.info();
                 boolean whole = cursor.isAtStartOfTable()
                         && table.holdsOneStream()
@@ -147,6 +148,9 @@ public final class SortedRun {
                         && table.lastEnd() <= upTo;
                 storedBytes.accept(entry.table, whole ? table.storedBytes() : entry.storedBytes());
                 entry = whole ? cursor.nextTable() : cursor.next();
+            }
+            if (entry != null && entry.is(name, kind) && entry.first() < upTo) {
+                storedBytes.accept(entry.table, entry.storedBytesBetween(after, upTo));
             }
         }
     }

@@ -193,7 +193,7 @@ final class Compactor {
         this.spareBytes = spareBytes;
         this.keptBytes = keptBytes;
         this.listener = listener;
-        obstacles = new Obstacles(store, lane, this::rewrite);
+        obstacles = new Obstacles(store, lane, findings, this::rewrite);
     }
 
     /** Callable from any thread. A crowded tree always has a merge running, or about to, unless it is starved. */

@@ -14,12 +14,12 @@ import io.streamlift.storage.table.RunWriter;
 import io.streamlift.storage.table.SortedRun;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves out what was cut, second copies, ids that nobody will ask for, and damaged chunks that have been mended. During a wipe it also blanks {@link Remnants}.
+ * Leaves out what was cut, also at the start of a chunk, second copies, ids that nobody will ask for, and damaged chunks that have been mended. During a wipe it also takes out {@link Remnants}.
  *
  * <p>A chunk that cannot be read, and has not been mended, is reported and stops the merge. The fault may be the read's
  * and not the file's, and then the input holds the only true bytes of it.
@@ -39,6 +39,9 @@ final class HistoryFilter implements CompactionFilter {
     private final @Nullable Remnants remnants;
 
     private @Nullable Entry lastIntact;
+
+    /** Where the part of it begins that was written. */
+    private long lastFirst;
 
     HistoryFilter(
             SealedStore store,
@@ -68,7 +71,7 @@ final class HistoryFilter implements CompactionFilter {
     public boolean keepsAll(Entry first, int run) {
         return !cuts[run].deletes(first.end())
                 && !cuts[run].deletes(first.table().info().lastEnd())
-                && !repeatsLast(first);
+                && !repeatsLast(first, first.first());
     }
 
     @Override
@@ -77,13 +80,18 @@ final class HistoryFilter implements CompactionFilter {
             siftCuts(name, cursor, out);
             return true;
         }
-        if (!cuts[cursor.run()].deletes(entry.end()) && !repeatsLast(entry)) {
+        RangeTombstone cut = cuts[cursor.run()];
+        long first = cut.deletes(entry.end()) ? entry.end() : firstKept(entry, cut);
+        // Stored ids are only a short cut, so those of a chunk that loses its start are not worth rewriting.
+        boolean wanted = first < entry.end() && (entry.kind() == Kind.CHUNK || first == entry.first());
+        if (wanted && !repeatsLast(entry, first)) {
             int at = cursor.fetch();
             byte[] buffer = cursor.buffer();
             if (cursor.isIntact()
                     && (entry.kind() != Kind.IDS || ChunkIds.isWorthKeeping(entry, buffer, at, nowMillis))
-                    && copy(name, entry, cursor, out, at)) {
+                    && copy(name, entry, first, cursor, out, at)) {
                 lastIntact = entry;
+                lastFirst = first;
             } else if (entry.kind() == Kind.CHUNK && !leavesOutAsMended(entry)) {
                 findings.add(entry);
                 return false;
@@ -93,14 +101,19 @@ final class HistoryFilter implements CompactionFilter {
         return true;
     }
 
-    private boolean copy(byte[] name, Entry entry, MergedCursor cursor, RunWriter out, int at) {
-        LongPredicate gone = remnants == null ? null : remnants.in(entry);
-        if (gone == null) {
+    private long firstKept(Entry entry, RangeTombstone cut) {
+        return Math.max(entry.first(), remnants == null ? cut.upTo() : Math.max(cut.upTo(), remnants.floorAt(entry)));
+    }
+
+    private boolean copy(byte[] name, Entry entry, long first, MergedCursor cursor, RunWriter out, int at) {
+        Set<Long> erased = remnants == null ? Set.of() : remnants.erasedIn(entry);
+        if (first == entry.first() && erased.isEmpty()) {
             return cursor.copyTo(out, name, at);
         }
         Chunk chunk = ChunkFormat.read(entry);
         if (chunk != null) {
-            out.add(name, Kind.CHUNK, false, entry.end(), entry.count(), ChunkFormat.parts(chunk.erase(gone)));
+            Chunk kept = chunk.from(first).erase(erased::contains);
+            out.add(name, Kind.CHUNK, false, entry.end(), kept.events().count(), ChunkFormat.parts(kept));
         }
         return chunk != null;
     }
@@ -127,7 +140,11 @@ final class HistoryFilter implements CompactionFilter {
         }
     }
 
-    private boolean repeatsLast(Entry entry) {
-        return lastIntact != null && lastIntact.end() == entry.end() && lastIntact.compareKeys(entry) == 0;
+    /** Whether the last entry that was written has all of this one from that position on. So the output stays in order, whatever is cut off. */
+    private boolean repeatsLast(Entry entry, long first) {
+        return lastIntact != null
+                && lastIntact.end() == entry.end()
+                && lastIntact.kind() == entry.kind()
+                && lastFirst <= first;
     }
 }

@@ -11,8 +11,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -80,13 +80,13 @@ final class HistoryWipe {
     }
 
     private int check(Entry entry, boolean needed, Remnants remnants) {
-        needsRewrite |= !needed && entry.length() > 0;
-        LongPredicate gone = needsRewrite ? null : remnants.in(entry);
-        if (gone == null) {
+        needsRewrite = needsRewrite || (entry.length() > 0 && (!needed || entry.first() < remnants.floorAt(entry)));
+        Set<Long> erased = needsRewrite ? Set.of() : remnants.erasedIn(entry);
+        if (erased.isEmpty()) {
             return ENTRY_BYTES;
         }
         Chunk chunk = ChunkFormat.read(entry);
-        needsRewrite = chunk == null || chunk.erase(gone).events() != chunk.events();
+        needsRewrite = chunk == null || chunk.erase(erased::contains).events() != chunk.events();
         return ENTRY_BYTES + entry.storedBytes();
     }
 

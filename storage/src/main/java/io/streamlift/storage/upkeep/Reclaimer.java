@@ -129,7 +129,8 @@ final class Reclaimer {
 
     private void walk(Table table, TableWalk walk) {
         boolean finished = walk.step((entry, needed, _) -> {
-            walkedGarbageBytes += needed ? 0 : entry.storedBytes();
+            walkedGarbageBytes +=
+                    needed ? entry.storedBytesBetween(0, walk.cut().upTo()) : entry.storedBytes();
             return entry.indexBytes() + Compaction.SKIPPED_ENTRY_BYTES;
         });
         if (finished) {

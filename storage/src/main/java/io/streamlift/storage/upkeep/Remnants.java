@@ -15,9 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a wipe must take out of the chunks that stay: erased events, and those that a truncation has left at the start of a chunk. It
@@ -41,22 +39,25 @@ final class Remnants {
         this.floorOf = floorOf;
     }
 
-    /** The positions of the entry whose content must go, or null if there are none. It reads no chunk. */
-    @Nullable
-    LongPredicate in(Entry entry) {
-        if (entry.kind() != Kind.CHUNK || entry.length() == 0) {
-            return null;
+    /** The first position of the entry's stream that its table may keep. It reads no chunk. */
+    long floorAt(Entry entry) {
+        if (entry.length() == 0) {
+            return 0;
         }
         turnTo(entry);
-        if (cuts.computeIfAbsent(entry.table(), this::cutOver).deletes(entry.end())) {
-            return _ -> true;
+        RangeTombstone cut = cuts.computeIfAbsent(entry.table(), this::cutOver);
+        return cut.deletes(entry.end()) ? entry.end() : Math.max(floor, cut.upTo());
+    }
+
+    /** The positions of the entry that tombstones name. It reads no chunk. */
+    Set<Long> erasedIn(Entry entry) {
+        if (entry.kind() != Kind.CHUNK || entry.length() == 0) {
+            return Set.of();
         }
+        turnTo(entry);
         Set<Long> erased = new HashSet<>();
         Erasures.collect(erasing, name, RangeTombstone.NONE, entry.first(), entry.end(), erased);
-        long firstKept = floor;
-        return erased.isEmpty() && entry.first() >= firstKept
-                ? null
-                : position -> position < firstKept || erased.contains(position);
+        return erased;
     }
 
     private void turnTo(Entry entry) {
@@ -69,7 +70,7 @@ final class Remnants {
         if (changed || entry.compareName(name) != 0) {
             name = entry.name();
             erasing = Erasures.runsOf(runs, name);
-            // A crash would take a later floor back, and could not take back what was blanked below it.
+            // A crash would take a later floor back, and could not take back what was cut off below it.
             byte[] state = new States(store).loadDurable(entry.stream());
             floor = state == null ? 0 : floorOf.applyAsLong(new SealedState(entry.stream(), state));
             cuts.clear();

@@ -8,6 +8,7 @@ import io.streamlift.storage.sealed.Tree;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.MergedCursor;
+import io.streamlift.storage.table.RangeTombstone;
 import io.streamlift.storage.table.SortedRun;
 import io.streamlift.storage.table.Table;
 import io.streamlift.storage.task.Lane;
@@ -103,7 +104,7 @@ final class Scrubber {
         }
         // Reads use the disk too.
         store.pacer().awaitTurn(store.sizes().pieceBytes(), 0);
-        if (!walk.step(this::check)) {
+        if (!walk.step((entry, needed, cursor) -> check(entry, needed, walk.cut(), cursor))) {
             lane.after(restMillis(), () -> scrub(table, walk));
             return;
         }
@@ -129,8 +130,9 @@ final class Scrubber {
         return rest;
     }
 
-    private int check(Entry entry, boolean needed, MergedCursor cursor) {
+    private int check(Entry entry, boolean needed, RangeTombstone cut, MergedCursor cursor) {
         var _ = cursor.fetch();
+        needsRewrite |= entry.length() > 0 && cut.straddledBy(entry);
         if (!needed) {
             needsRewrite = true;
         } else if (!cursor.isIntact()) {

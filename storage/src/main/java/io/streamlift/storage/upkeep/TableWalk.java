@@ -56,6 +56,11 @@ final class TableWalk {
         return true;
     }
 
+    /** What newer runs have deleted of the stream that is being visited. */
+    RangeTombstone cut() {
+        return cut;
+    }
+
     private boolean holdsTable(SortedRun run) {
         return run.tables().contains(table);
     }

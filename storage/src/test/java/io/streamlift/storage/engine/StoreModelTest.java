@@ -37,6 +37,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -114,7 +115,7 @@ class StoreModelTest {
         }
     }
 
-    /** Mends bring erased events back unmasked, and wipes run among the merges. After each, no file may hold what had gone before it. */
+    /** Mends offer erased and truncated events again, and wipes run among the merges. After each, no file may hold what had gone before it. */
     @Test
     void andOneWhoseEventsAreErasedAndWiped() {
         int wipes = 0;
@@ -154,14 +155,27 @@ class StoreModelTest {
     private record Replica(int call, boolean unsettled, long end, List<Chunk> chunks, long floor, Set<Long> erased) {
         static final Replica BLANK = new Replica(0, false, 0, List.of(), 0, Set.of());
 
-        /** A wipe may or may not have blanked what lies below the floor. */
+        /** The chunk that straddles the floor may or may not have lost its start, and a read that needs that start may find nothing. */
         boolean shows(List<Chunk> read, long from, long to, boolean backward) {
-            return describe(masked(page(this, from, to, backward), at -> at < floor || erased.contains(at)))
-                    .equals(describe(masked(read, at -> at < floor)));
+            List<Chunk> whole = masked(page(this, from, to, backward), erased::contains);
+            if (read.isEmpty()) {
+                return whole.isEmpty() || (backward ? to - 1 : from) < floor;
+            }
+            long first = read.getFirst().firstPosition();
+            return !whole.isEmpty()
+                    && first <= Math.max(floor, whole.getFirst().firstPosition())
+                    && describe(from(whole, floor)).equals(describe(from(read, floor)));
         }
 
         List<Chunk> live() {
-            return masked(chunks, at -> at < floor || erased.contains(at));
+            return masked(from(chunks, floor), erased::contains);
+        }
+
+        private static List<Chunk> from(List<Chunk> chunks, long position) {
+            return chunks.stream()
+                    .filter(chunk -> chunk.endPosition() > position)
+                    .map(chunk -> chunk.from(position))
+                    .toList();
         }
 
         private static List<Chunk> masked(List<Chunk> chunks, LongPredicate positions) {
@@ -333,9 +347,15 @@ class StoreModelTest {
                                         random.longs(1 + random.nextInt(6), 0, stored.position())
                                                 .toArray()))
                                 : EventBlock.of(
-                                        List.of(new Event(event.id(), "t", marks.next(), event.data(), false))));
+                                        List.of(new Event(markedId(), "t", marks.next(), event.data(), false))));
             }
             return new Chunk(chunk.firstPosition(), chunk.label(), EventBlock.concat(events));
+        }
+
+        /** An erasure leaves it, but a truncation must not. */
+        UUID markedId() {
+            ByteBuffer mark = ByteBuffer.wrap(marks.next());
+            return new UUID(mark.getLong(), mark.getLong());
         }
 
         /** Hits one stored chunk, or all the copies of it. */
@@ -428,26 +448,28 @@ class StoreModelTest {
                     end = added.getLast().endPosition();
                 }
                 long floor = random.nextInt(12) == 0 ? random.nextLong(end + 1) : 0;
+                long floorBefore = before == null ? 0 : Math.min(before.floor(), discardAbove);
                 int mendFrom = (misreads || erases) && !kept.isEmpty() && random.nextInt(3) == 0
                         ? random.nextInt(kept.size())
                         : -1;
                 List<Chunk> mends = mendFrom < 0
                         ? List.of()
                         : List.copyOf(kept.subList(mendFrom, Math.min(kept.size(), mendFrom + 4)));
+                if (!mends.isEmpty() && mends.getFirst().firstPosition() <= floorBefore) {
+                    floor = Math.max(floor, floorBefore);
+                }
+                long deletedBelow = floor;
                 kept.addAll(added);
                 added.addAll(0, mends);
-                kept.removeIf(chunk -> chunk.endPosition() <= floor);
+                kept.removeIf(chunk -> chunk.endPosition() <= deletedBelow);
                 seals.add(new Seal(stream, state, discardAbove, floor, added, random.nextInt(4) == 0));
                 Replica last = before == null ? Replica.BLANK : before;
                 Set<Long> erased = new HashSet<>(last.erased());
                 erased.removeIf(position -> position >= discardAbove);
                 for (Chunk chunk : added) {
                     chunk.events().toEvents(chunk.firstPosition()).forEach(event -> erased.addAll(event.erases()));
-                    if (wiping != null) {
-                        wiping.removeAll(Marks.in(chunk.events().bytes()));
-                    }
                 }
-                long firstKept = erases ? Math.max(floor, Math.min(last.floor(), discardAbove)) : 0;
+                long firstKept = Math.max(floor, floorBefore);
                 model.put(stream, new Replica(call, seals.getLast().unsettled(), end, kept, firstKept, erased));
             }
             models.add(model);
@@ -491,13 +513,16 @@ class StoreModelTest {
                     0,
                     Integer.MAX_VALUE,
                     ids -> assertThat(possible(since, stream))
-                            .anyMatch(replica -> page(replica, 0, end, true).reversed().stream()
-                                    .map(chunk -> chunk.firstPosition() + "+"
-                                            + chunk.events().count())
-                                    .toList()
-                                    .equals(ids.stream()
-                                            .map(each -> each.firstPosition() + "+" + each.count())
-                                            .toList())));
+                            .anyMatch(replica -> (ids.isEmpty() && end <= replica.floor())
+                                    || page(replica, 0, end, true).reversed().stream()
+                                            .map(chunk -> Math.max(replica.floor(), chunk.firstPosition()) + "-"
+                                                    + chunk.endPosition())
+                                            .toList()
+                                            .equals(ids.stream()
+                                                    .map(each -> Math.max(replica.floor(), each.firstPosition()) + "-"
+                                                            + (each.firstPosition() + each.count()))
+                                                    .distinct()
+                                                    .toList())));
         }
 
         /** A scan is no snapshot, so it is checked only if nothing was sealed meanwhile. */

@@ -134,15 +134,17 @@ class HistoryTest {
     }
 
     @Test
-    void truncatingKeepsAChunkThatStraddlesThePosition() {
+    void truncatingKeepsTheRestOfAChunkThatStraddlesThePosition() {
         sealCutAt(0, 10, 20, 30);
         seal(Samples.truncating(STREAM, 15));
         sealCutAt(30, 40);
 
         assertThat(read(0, 40, false, ALL)).isEmpty();
-        assertThat(read(0, 40, true, ALL)).isEqualTo("10-20 20-30 30-40");
+        // A chunk that is on the disk already loses its start only when it is rewritten.
+        int first = spillsEach ? 10 : 15;
+        assertThat(read(0, 40, true, ALL)).isEqualTo(first + "-20 20-30 30-40");
 
-        assertIds(history.readIds(STREAM, 15, 40, 0, ALL), 10, 40);
+        assertIds(history.readIds(STREAM, 15, 40, 0, ALL), first, 40);
 
         seal(new Seal(
                 STREAM, new byte[1], Seal.KEEP_ALL, 45, List.of(Samples.chunk(STREAM, 40, 45, DATA_BYTES)), false));

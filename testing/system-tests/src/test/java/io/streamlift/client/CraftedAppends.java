@@ -8,6 +8,7 @@ public final class CraftedAppends {
     private CraftedAppends() {}
 
     public static AppendResult send(StreamliftClient client, String stream, EventBlock events) {
-        return client.appendAsItIs(StreamName.of(stream), StreamliftClient.ANY_POSITION, events).join();
+        return client.appendAsItIs(StreamName.of(stream), StreamliftClient.ANY_POSITION, events)
+                .join();
     }
 }

@@ -1,11 +1,11 @@
 package io.streamlift.system;
 
-import io.streamlift.client.CraftedAppends;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.AppendResult;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.CraftedAppends;
 import io.streamlift.client.Events;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.access.Grant;
