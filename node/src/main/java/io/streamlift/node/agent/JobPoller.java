@@ -1,6 +1,7 @@
 package io.streamlift.node.agent;
 
 import io.streamlift.node.background.MoveScheduler.Precedence;
+import io.streamlift.node.loop.Advice;
 import io.streamlift.node.pacing.WaveOutlook;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
@@ -204,6 +205,7 @@ final class JobPoller {
 
     private final Shards shards;
     private final ShardContext home;
+    private final Advice advice;
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
     private final WaveSchedule schedule = new WaveSchedule();
     private List<Long> hurried = List.of();
@@ -221,6 +223,7 @@ final class JobPoller {
     JobPoller(Shards shards) {
         this.shards = shards;
         this.home = shards.home();
+        advice = shards.get(0).advice();
         lastView = home.membership.view();
     }
 
@@ -245,8 +248,8 @@ final class JobPoller {
         }
         limit(jobs);
         limitOpenMoves(jobs);
-        hurry(jobs);
-        hurryRepair(jobs);
+        advice.run(() -> hurry(jobs));
+        advice.run(() -> hurryRepair(jobs));
         if (!jobs.isEmpty()) {
             gatherAvoided(() -> {});
         }
@@ -295,7 +298,7 @@ final class JobPoller {
         if (hadWaves || !waves.isEmpty()) {
             hadWaves = !waves.isEmpty();
             WaveOutlook outlook = schedule.outlook(waves, shards.count(), home.nowMillis());
-            shards.tell(shard -> shard.context().pacer.expect(outlook));
+            shards.tell(shard -> shard.advice().run(() -> shard.context().pacer.expect(outlook)));
         }
     }
 
@@ -308,7 +311,8 @@ final class JobPoller {
             repairBeganMillis = hadRepairs ? repairBeganMillis : home.nowMillis();
             long ageMillis = home.nowMillis() - repairBeganMillis;
             double streamsLeft = (double) repair.streamsLeft() / shards.count();
-            shards.tell(shard -> shard.context().pacer.repairFloor().expect(streamsLeft, ageMillis));
+            shards.tell(shard ->
+                    shard.advice().run(() -> shard.context().pacer.repairFloor().expect(streamsLeft, ageMillis)));
         } else if (hadRepairs) {
             shards.tell(shard -> shard.context().pacer.repairFloor().expectNone());
         }

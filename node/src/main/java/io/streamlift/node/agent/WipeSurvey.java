@@ -7,6 +7,7 @@ import io.streamlift.node.loop.Countdown;
 import io.streamlift.node.loop.Recurring.Attempt;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.replica.TimeSearch;
+import io.streamlift.node.shard.Shard;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
@@ -16,6 +17,7 @@ import io.streamlift.storage.WitnessStatement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,7 @@ final class WipeSurvey {
         List<StreamName> open = states.stream()
                 .map(each -> ReplicaState.of(each.stream(), each.state()))
                 .filter(state -> Trimmer.storesDeletedEvents(state)
+                        || Trimmer.storesNotedEvents(state)
                         || Trimmer.isDue(state, home.clock)
                         || awaited(state) != null)
                 .map(ReplicaState::stream)
@@ -93,26 +96,40 @@ final class WipeSurvey {
 
     /** Trimming also has a follower ask whether its last entries were committed, which nobody tells it of an idle stream. */
     private void look(List<StreamName> streams, Runnable done) {
-
-        shards.share(
-                streams,
-                stream -> stream,
-                (shard, share, shared) -> shard.trimmer().trim(share, () -> {
-                    Runnable one = Countdown.of(share.size(), shared);
-                    share.forEach(stream -> shard.context().cache.with(stream, replica -> {
-                        String reason = awaited(replica.state());
-                        boolean young = Trimmer.storesDeletedEvents(replica.state());
-                        home.host.execute(() -> note(stream, reason, young));
-                        one.run();
-                    }));
-                }),
-                done);
+        shards.share(streams, stream -> stream, this::lookOn, done);
     }
 
-    private void note(StreamName stream, @Nullable String reason, boolean young) {
-        if (reason == null) {
-            keepsYoungEvents |= young;
-        } else if (waiting.size() < MAX_WAITING) {
+    /** An erasure that is committed during the trimming may have come too late for it, and so needs another look. */
+    private void lookOn(Shard shard, List<StreamName> share, Runnable done) {
+        forEach(
+                shard,
+                share,
+                WipeSurvey::awaitedErasure,
+                () -> shard.trimmer().trim(share, () -> forEach(shard, share, this::awaitedOrYoung, done)));
+    }
+
+    private void forEach(
+            Shard shard, List<StreamName> share, Function<ReplicaState, @Nullable String> reasonOf, Runnable done) {
+        Runnable one = Countdown.of(share.size(), done);
+        share.forEach(stream -> shard.context().cache.with(stream, replica -> {
+            String reason = reasonOf.apply(replica.state());
+            if (reason != null) {
+                home.host.execute(() -> note(stream, reason));
+            }
+            one.run();
+        }));
+    }
+
+    private @Nullable String awaitedOrYoung(ReplicaState state) {
+        String reason = awaited(state);
+        if (reason == null && Trimmer.storesDeletedEvents(state)) {
+            home.host.execute(() -> keepsYoungEvents = true);
+        }
+        return reason;
+    }
+
+    private void note(StreamName stream, String reason) {
+        if (waiting.size() < MAX_WAITING) {
             waiting.put(stream, reason);
         } else {
             overflow = reason;
@@ -125,14 +142,18 @@ final class WipeSurvey {
                 && (state.hasLeft() || !state.record().quorum().contains(home.self()))) {
             return "its copy of " + state.stream() + " is on its way in or out";
         }
-        if (state.log().hasUncommittedErasure()) {
-            return "it has yet to learn whether an erasure in " + state.stream() + " was committed";
-        }
         StreamLog log = state.log();
         boolean overdue = Trimmer.storesDeletedEvents(state)
                 && (state.record().retention().deleted()
                         || TimeSearch.mayFindMore(state, home.clock, log.floor(), log.floorMillis(), horizon));
-        return overdue ? "it has yet to free the deleted events of " + state.stream() : null;
+        return overdue ? "it has yet to free the deleted events of " + state.stream() : awaitedErasure(state);
+    }
+
+    private static @Nullable String awaitedErasure(ReplicaState state) {
+        if (state.log().hasUncommittedErasure()) {
+            return "it has yet to learn whether an erasure in " + state.stream() + " was committed";
+        }
+        return null;
     }
 
     /** A loop's next statement takes the place of its last. */

@@ -66,6 +66,9 @@ public interface Host extends Executor {
     /** Is told at every tick whether a wave takes time that the shard's appends need. Deliveries may then wait for milliseconds. */
     default void favourAppends(boolean favour) {}
 
+    /** Is told of an exception in pacing or statistics, which does not stop the node. The simulator fails on it. */
+    default void adviceFailed(RuntimeException failure) {}
+
     /** Is told just before a copy's events are deleted. The simulator then checks that other disks can read them. */
     default void freeing(StreamName stream) {}
 }

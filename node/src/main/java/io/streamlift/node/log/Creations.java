@@ -74,6 +74,11 @@ public record Creations(List<Creation> all) {
                 .toList();
     }
 
+    /** The noted positions whose events are still stored. */
+    public List<Long> notedBetween(long floor, long end) {
+        return between(floor, end).all.stream().map(Creation::position).toList();
+    }
+
     /** Where this append created the stream, or {@link #ABSENT}. */
     public long positionOf(EventBlock append) {
         long digest = all.isEmpty() ? 0 : append.digestOfFirst();

@@ -64,6 +64,10 @@ public final class DiskWindow {
         window = Math.clamp(next, floor, Response.Window.MOST);
     }
 
+    void reset() {
+        window = Response.Window.MOST;
+    }
+
     double window() {
         return window;
     }

@@ -127,6 +127,13 @@ public final class LoadMonitor {
     private long wantedCalmMillis = LEAST_CALM_MILLIS;
     private long sinceSlowMillis = RELAPSE_MILLIS;
 
+    /** Gives the windows their first sizes again. */
+    void reset() {
+        forDisk.reset();
+        window = Response.Window.LEAST;
+        latelyWriters = 0;
+    }
+
     public void tick(Sample sample) {
         long millis = Math.min(sample.elapsedMillis(), STALL_MILLIS);
         boolean heldDown = steerWindow(sample);

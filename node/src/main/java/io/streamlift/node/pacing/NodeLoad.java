@@ -35,6 +35,11 @@ public final class NodeLoad {
                 demotion.isInForce());
     }
 
+    /** Follows a failure in judging that shard. */
+    public void reset(int shard) {
+        shards.get(shard).reset();
+    }
+
     public void judgeLinks(int shard, Connectivity verdict) {
         shards.get(shard).connectivity = verdict;
         connectivity = verdict;

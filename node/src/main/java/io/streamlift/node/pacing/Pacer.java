@@ -261,6 +261,17 @@ public final class Pacer {
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
         budgets.setRates(isSlow() ? 2 * TRICKLE : ownRate, isSlow() ? 0 : rates.due());
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
+    }
+
+    /** Forgets what it has learnt of the load, after a failure. The work that waits keeps its place. */
+    public void reset() {
+        spent = 0;
+        pace.reset();
+        waves.expect(WaveOutlook.NONE);
+    }
+
+    /** Follows each tick. */
+    public void reviewCapped() {
         List.of(busyGiants, longWork, shortWork).forEach(this::reviewCapped);
     }
 

@@ -65,11 +65,11 @@ public final class RateController {
     /** In a process's first seconds of work its code is still being compiled. The rate then starts at the floor, and no delay is learnt. */
     private static final int COLD_STEPS = 32;
 
-    private final DelaySignal appends = new DelaySignal();
-    private final DelaySignal flushes = new DelaySignal();
-    private final DelaySignal loop = new DelaySignal();
-    private final Inflows inflows = new Inflows();
-    private final HostNoise noise = new HostNoise();
+    private DelaySignal appends = new DelaySignal();
+    private DelaySignal flushes = new DelaySignal();
+    private DelaySignal loop = new DelaySignal();
+    private Inflows inflows = new Inflows();
+    private HostNoise noise = new HostNoise();
     private double rate = FLOOR;
     private double ownFloor = 2 * FLOOR;
     private double noisyFloor;
@@ -93,9 +93,28 @@ public final class RateController {
     private boolean storageWasBehind;
 
     RateController(Stats stats) {
-        stats.watch(Timing.APPEND_DURATION, appends::observe);
-        stats.watch(Timing.JOURNAL_FLUSH, flushes::observe);
-        stats.watch(Timing.LOOP_DELAY, loop::observe);
+        stats.watch(Timing.APPEND_DURATION, nanos -> appends.observe(nanos));
+        stats.watch(Timing.JOURNAL_FLUSH, nanos -> flushes.observe(nanos));
+        stats.watch(Timing.LOOP_DELAY, nanos -> loop.observe(nanos));
+    }
+
+    /** Begins again at the floor, with nothing learnt. */
+    void reset() {
+        appends = new DelaySignal();
+        flushes = new DelaySignal();
+        loop = new DelaySignal();
+        inflows = new Inflows();
+        noise = new HostNoise();
+        rate = FLOOR;
+        setOwnFloors(2 * FLOOR, 0);
+        aim = Double.MAX_VALUE;
+        timesTheAim = 1;
+        usedRate = 0;
+        appendRate = 0;
+        noisePermille = 0;
+        lastPermille = 0;
+        lastingPermille = 0;
+        beginStep();
     }
 
     /** Notes that a client's append is passing through this shard as a follower. */
@@ -152,11 +171,15 @@ public final class RateController {
         appendRate += SMOOTHING * (appends.waits() * 1e3 / (double) stepMillis - appendRate);
         double received = inflows.step(stepMillis, rate(), noise.drownsFeedback());
         boolean cut = step(Math.max(received, sent / 2) * 1e3 / (double) stepMillis);
+        beginStep();
+        return cut;
+    }
+
+    private void beginStep() {
         ticks = 0;
         stepMillis = 0;
         sent = 0;
         storageWasBehind = false;
-        return cut;
     }
 
     private boolean step(double used) {

@@ -85,6 +85,57 @@ class UpkeepTest {
     }
 
     @Test
+    void truncatingInsideChunksGivesTheirSpaceBack() {
+        List<StreamName> streams =
+                IntStream.range(0, 10).mapToObj(i -> StreamName.of("s" + i)).toList();
+        seal(streams.stream()
+                .map(stream -> Samples.adding(stream, List.of(Samples.chunk(stream, 0, 30, DATA_BYTES))))
+                .toArray(Seal[]::new));
+        tasks.idle();
+        long before = CompactionPolicy.bytesOf(store.runs(Tree.HISTORY));
+
+        seal(streams.stream().map(stream -> Samples.truncating(stream, 29)).toArray(Seal[]::new));
+        tasks.idle();
+
+        assertThat(CompactionPolicy.bytesOf(store.runs(Tree.HISTORY))).isLessThan(before / 4);
+        assertThat(streams)
+                .allSatisfy(stream -> assertThat(new History(store)
+                                .read(stream, 29, 30, false, 1)
+                                .getFirst()
+                                .events())
+                        .isEqualTo(Samples.chunk(stream, 0, 30, DATA_BYTES)
+                                .from(29)
+                                .events()));
+    }
+
+    @Test
+    void aRewriteThatMeetsDamageReportsAllOfItsTableAndWaitsUntilTheMendIsSpilled() {
+        seal(Samples.adding(STREAM, chunks(0, 12)));
+        List<Entry> damaged = stored(Kind.CHUNK).subList(4, 8);
+        assertThat(damaged.stream().map(Entry::table).distinct()).hasSize(1);
+        damaged.forEach(chunk -> Stored.damage(folder, chunk));
+        upkeep.scrub(reports::add);
+        seal(Samples.truncating(STREAM, 1));
+        List<Boolean> wiped = new ArrayList<>();
+
+        upkeep.wipe(_ -> 1, wiped::add);
+        while (wiped.isEmpty()) {
+            tasks.runFor(5);
+        }
+        tasks.runFor(UpkeepTimes.BRIEF.firstScrubMillis() / 2);
+        assertThat(reports.stream().map(DamagedRange::from).distinct()).containsExactlyInAnyOrder(4L, 5L, 6L, 7L);
+
+        store.apply(List.of(Samples.adding(STREAM, chunks(4, 8))), 0, 0);
+        long writtenBytes = upkeep.writtenBytes();
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(upkeep.writtenBytes()).as("no rewrite is tried in vain").isEqualTo(writtenBytes);
+
+        seal();
+        tasks.runFor(A_SCRUB_MILLIS);
+        assertThat(stored(Kind.CHUNK)).hasSize(11).allMatch(entry -> entry.value() != null);
+    }
+
+    @Test
     void damageThatIsNeverMendedHidesNoOther() {
         int count = 1_100;
         seal(Samples.adding(STREAM, chunks(0, count)));

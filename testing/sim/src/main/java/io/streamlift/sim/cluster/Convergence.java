@@ -61,7 +61,12 @@ final class Convergence {
         requireReads(streams);
         eventually("P7", this::laggingTail);
         eventually("progress", this::forgottenCall);
+        requirePassesEnd();
         cluster.durability().requireAll();
+    }
+
+    void requirePassesEnd() {
+        eventually("progress", this::stuckPass);
     }
 
     /** Leaves the cluster alone, with no request to wake any stream, until every replica must have freed its space. */
@@ -105,6 +110,19 @@ final class Convergence {
                 .filter(node -> node.stats().getOrDefault("request_bytes", 0L) > 0)
                 .findFirst()
                 .map(node -> node + " still holds requests of " + node.stats().get("request_bytes") + " bytes");
+    }
+
+    /** A node runs an overdue step again, which would hide a callback that never came. A wipe may rightly take minutes: see {@link Wiping}. */
+    private Optional<String> stuckPass() {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.stats().entrySet().stream()
+                        .filter(stat -> stat.getKey().equals("pass_steps_unanswered")
+                                ? stat.getValue() > 0
+                                : stat.getKey().endsWith("_pass_seconds")
+                                        && !stat.getKey().equals(Wiping.AGE_OF_PASS)
+                                        && stat.getValue() > SLOWEST_LOOK.toSeconds())
+                        .map(stat -> node + " has a pass that does not end, with " + stat))
+                .findFirst();
     }
 
     private Optional<String> unfinishedWork() {

@@ -143,6 +143,11 @@ final class SimHost implements Host {
         cluster.otherCopies().freeing(machine, cluster.stream(stream));
     }
 
+    @Override
+    public void adviceFailed(RuntimeException failure) {
+        throw failure;
+    }
+
     /** The first answer counts, and it may be the timeout while the request is still on its way. */
     private final class Question {
         private final RegistryRequest request;

@@ -21,6 +21,8 @@ public final class Wiping {
     /** Two rounds, each with all its patience, and the time for which ids keep deleted events. */
     private static final Duration LIMIT = Duration.ofMinutes(15);
 
+    static final String AGE_OF_PASS = "wipe_pass_seconds";
+
     private final SimulatedCluster cluster;
     private final SimNode node;
     private final Life life;
@@ -63,6 +65,20 @@ public final class Wiping {
                 throw new Violation("P11", each.node + " has completed no wipe in " + LIMIT + ": " + each.progress);
             }
         }
+    }
+
+    /** The cluster must have been healed. Every wipe that is under way must end, complete or not, and with no step left unanswered. */
+    public static void requireEnded(SimulatedCluster cluster) {
+        long deadline = cluster.world().nowNanos() + LIMIT.toNanos();
+        for (SimNode node : cluster.nodes()) {
+            for (long before = 0, age; (age = node.stats().getOrDefault(AGE_OF_PASS, 0L)) > before; before = age) {
+                if (cluster.world().nowNanos() > deadline) {
+                    throw new Violation("progress", node + " has a wipe that has not ended in " + age + " s");
+                }
+                cluster.runFor(ASK_EVERY);
+            }
+        }
+        new Convergence(cluster).requirePassesEnd();
     }
 
     /** The marks that the node's files hold, each with one place where it is. */

@@ -6,6 +6,7 @@ import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import io.streamlift.sim.cluster.Wiping;
 import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Trace;
 import io.streamlift.sim.world.World;
@@ -129,6 +130,7 @@ public final class Simulation {
                 cluster.healAndVerify();
             }
         }
+        Wiping.requireEnded(cluster);
         indexer.finish();
         SimNode rotting = nemesis.rotting();
         if (rotting != null) {
