@@ -102,10 +102,12 @@ class UpkeepTest {
                 .allSatisfy(stream -> assertThat(new History(store)
                                 .read(stream, 29, 30, false, 1)
                                 .getFirst()
-                                .events())
+                                .events()
+                                .bytes())
                         .isEqualTo(Samples.chunk(stream, 0, 30, DATA_BYTES)
                                 .from(29)
-                                .events()));
+                                .events()
+                                .bytes()));
     }
 
     @Test

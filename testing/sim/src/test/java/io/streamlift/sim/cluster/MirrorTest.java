@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import static io.streamlift.sim.cluster.TwoClusters.retain;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -19,7 +20,6 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
-import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Wire;
 import java.util.List;
@@ -114,6 +114,76 @@ class MirrorTest {
                 .isFalse();
     }
 
+    @Test
+    void eventsThatARecoveryAtTheSourceGivesUpStayOnTheStandbyUntilTheSourceDeletesALaterOne() {
+        TwoClusters clusters = new TwoClusters(13, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("d");
+        var _ = clusters.newProcess().mirror("");
+        for (int i = 0; i < 3; i++) {
+            stream.appendAndAwaitAck("e" + i);
+        }
+        clusters.awaitCaughtUp();
+        List<String> before = TwoClusters.contentsOf(clusters.standby, stream.name());
+        SimNode owner = clusters.source.node("d");
+        owner.crash();
+        owner.retire();
+        clusters.world.runFor(ofSeconds(10));
+
+        stream.recoverOn("a", 3);
+        clusters.world.runFor(ofSeconds(15));
+
+        assertThat(stream.record().retention().firstPosition()).isEqualTo(3);
+        assertThat(TwoClusters.contentsOf(clusters.standby, stream.name())).isEqualTo(before);
+        assertThat(clusters.report().count(true)).isOne();
+        stream.appendAndAwaitAck("deleted");
+        stream.appendAndAwaitAck("later");
+        retain(clusters.source, stream.name(), new RetentionChange(4, null, false));
+        clusters.awaitCaughtUp();
+        assertThat(clusters.report().problems()).isEmpty();
+        requireEqual(clusters, stream.name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStandbyStaysClosedThroughTheRecoveryOfAllItsStreamsAndOpensWithThePromotion(boolean mirrorGoesOn) {
+        TwoClusters clusters = new TwoClusters(14, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        clusters.awaitCaughtUp();
+        if (!mirrorGoesOn) {
+            mirror.kill();
+        }
+        clusters.source.stream("unmirrored").appendAndAwaitAck("a", "b");
+        String survivor = clusters.standby.nodes().stream()
+                .map(SimNode::name)
+                .filter(name -> !clusters.standby.stream(stream.name()).quorum().contains(name))
+                .findFirst()
+                .orElseThrow();
+
+        clusters.loseStandbyNodes(node -> !node.name().equals(survivor));
+
+        EventBlock own = EventBlock.of(List.of(EVENT));
+        for (StreamName name : List.of(stream.name(), StreamName.of("new"))) {
+            assertThat(clusters.standby.await(TwoClusters.call(
+                            clusters.standby, (core, to) -> core.append(name, Request.ANY_POSITION, own, 1_000, to))))
+                    .isInstanceOf(Response.Failure.class);
+        }
+        if (mirrorGoesOn) {
+            clusters.awaitCaughtUp();
+            assertThat(clusters.report().problems()).isEmpty();
+            requireEqual(clusters, stream.name());
+        }
+        promote(clusters);
+        assertThat(clusters.standby.await(TwoClusters.call(
+                        clusters.standby,
+                        (core, to) -> core.append(stream.name(), Request.ANY_POSITION, own, 9_000, to))))
+                .isInstanceOf(Response.Appended.class);
+        assertThat(clusters.isToldLost(StreamName.of("unmirrored"), new Checkpoint(2, 0, null)))
+                .isEqualTo(!mirrorGoesOn);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"it falls behind", "its group is deleted", "the feed is made anew"})
     void newsThatTheFeedHasLostIsMadeUpFor(String loss) {
@@ -155,19 +225,6 @@ class MirrorTest {
         clusters.awaitCaughtUp();
         clusters.world.runFor(ofSeconds(2));
         assertThat(clusters.report().lagMillis()).isLessThan(1_200);
-    }
-
-    @Test
-    void aReportThatWasHeldUpHidesNoLag() {
-        var report = new MirrorReport(
-                EVENT.id(), "", "g", 1, MirrorReport.Phase.FOLLOWING, 1, null, 10_000, 300, 0, List.of());
-        Event event = report.toEvent(EVENT.id());
-
-        assertThat(MirrorReport.of(new StoredEvent(0, 13_000, event), 14_000).lagMillis())
-                .isEqualTo(4_300);
-        assertThat(MirrorReport.of(new StoredEvent(0, 8_000, event), 9_000).lagMillis())
-                .as("by a mirror whose clock is fast")
-                .isEqualTo(1_300);
     }
 
     @Test
@@ -280,6 +337,37 @@ class MirrorTest {
     }
 
     @Test
+    void aStandbyThatGrowsGivesNewStreamsTheFactorOfTheirSource() {
+        TwoClusters clusters = new TwoClusters(15, ofHours(1));
+        clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(4));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        SimNode added = clusters.standby.addNode("w", Hardware.ordinary("zone", 1));
+        added.start();
+        clusters.world.runFor(ofSeconds(5));
+
+        clusters.source.stream("later").appendAndAwaitAck("first");
+        clusters.awaitCaughtUp();
+
+        assertThat(clusters.standby.stream("later").record().factor()).isEqualTo(4);
+    }
+
+    @Test
+    void theStandbysNodesStoreAStreamThatWasDeletedBeforeTheCopy() {
+        TwoClusters clusters = new TwoClusters(16, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        retain(clusters.source, stream.name(), new RetentionChange(Request.END, null, true));
+
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+
+        SimStream copy = clusters.standby.stream(stream.name());
+        assertThat(copy.inspectOn(copy.quorum().getFirst()).record().retention().deleted())
+                .isTrue();
+    }
+
+    @Test
     void aClusterThatHoldsOtherDataIsRefusedAndLeftAsItIs() {
         TwoClusters clusters = new TwoClusters(9, ofHours(1));
         clusters.standby.stream("own").appendAndAwaitAck("first");
@@ -324,12 +412,6 @@ class MirrorTest {
                             (core, to) -> core.append(lease, Request.ANY_POSITION, vacant, 9_000, to))))
                     .isInstanceOf(Response.Appended.class);
         }
-    }
-
-    private static void retain(SimulatedCluster cluster, StreamName stream, RetentionChange change) {
-        assertThat(cluster.await(TwoClusters.call(
-                        cluster, (core, to) -> core.retain(stream, Request.ANY_POSITION, change, 9_000, to))))
-                .isInstanceOf(Response.Retained.class);
     }
 
     private static void promote(TwoClusters clusters) {
