@@ -2,6 +2,7 @@ package io.streamlift.registry.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.Retention;
@@ -174,6 +175,10 @@ final class RecordMerge {
                 stream,
                 record,
                 owedFactor > record.factor() ? owedFactor : 0,
+                record.factor() < Limits.MAX_FACTOR
+                        && copies.stream()
+                                .anyMatch(copy -> copy.entry.awaitsStayers()
+                                        && record.quorum().contains(copy.node)),
                 leftOn,
                 leftOn.filter(roster::wasExcluded),
                 exported == null ? null : metadataOf(exported, record.retention()));
