@@ -8,4 +8,4 @@
 
 **Fix.** A spill masks every chunk by the tombstones of its own buffer and of all runs. A store with no tombstones pays nothing, and one with some pays a hash for each stream that it spills. A recovery writes through the journal, and may have lost the erasure itself, so it takes the node's time back instead.
 
-**Test.** `WipedTimeTest.aMendFromAMemberThatMissedAnErasureDoesNotBringItBack`. `StoreModelTest` no longer excuses what a mend brings during a wipe.
+**Test.** `HistoryTest.aChunkThatComesAgainIsWrittenWithoutWhatWasErased`. `StoreModelTest` no longer excuses what a mend brings during a wipe.

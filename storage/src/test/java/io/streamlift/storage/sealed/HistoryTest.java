@@ -3,6 +3,8 @@ package io.streamlift.storage.sealed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.Limits;
+import io.streamlift.protocol.stream.Erasure;
+import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Samples;
@@ -13,8 +15,10 @@ import io.streamlift.storage.memory.MemoryFolder;
 import io.streamlift.storage.table.Entry;
 import io.streamlift.storage.table.Kind;
 import io.streamlift.storage.table.StoreSizes;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -149,6 +153,28 @@ class HistoryTest {
         seal(new Seal(
                 STREAM, new byte[1], Seal.KEEP_ALL, 45, List.of(Samples.chunk(STREAM, 40, 45, DATA_BYTES)), false));
         assertThat(read(0, 45, true, ALL)).isEmpty();
+    }
+
+    @Test
+    void aChunkThatComesAgainIsWrittenWithoutWhatWasErased() {
+        Chunk whole = Samples.chunk(STREAM, 0, 3, DATA_BYTES);
+        Chunk erasure = new Chunk(3, whole.label(), EventBlock.erasing(Erasure.of(new UUID(1, 1), 1)));
+        seal(Samples.adding(STREAM, List.of(erasure)));
+
+        seal(Samples.adding(STREAM, List.of(whole)));
+        store.spillNow(Samples.NOW_MILLIS);
+
+        assertThat(stored(Kind.CHUNK))
+                .filteredOn(entry -> entry.first() == 0)
+                .singleElement()
+                .extracting(Entry::value)
+                .isEqualTo(valueOf(whole.erase(position -> position == 1)));
+    }
+
+    private static byte[] valueOf(Chunk chunk) {
+        ByteBuffer value = ByteBuffer.allocate(ChunkFormat.length(chunk));
+        ChunkFormat.put(chunk, value);
+        return value.array();
     }
 
     @Test

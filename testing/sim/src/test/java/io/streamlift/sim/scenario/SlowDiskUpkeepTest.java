@@ -36,7 +36,8 @@ class SlowDiskUpkeepTest {
         }
 
         cluster.healAndVerify();
-        Wiping.requireEnded(cluster);
+        Wiping.require(cluster);
+        cluster.verifySpaceComesBack();
         assertThat(cluster.counters().getOrDefault("pass_steps_repeated_total", 0L))
                 .isZero();
     }

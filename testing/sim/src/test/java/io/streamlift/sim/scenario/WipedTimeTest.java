@@ -16,7 +16,6 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.cluster.Wiping;
-import io.streamlift.sim.world.Wire;
 import io.streamlift.storage.sealed.StoredBytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -124,31 +123,6 @@ class WipedTimeTest {
         assertWipedNoLaterThan(c, wipedNanos);
         c.skewClock(Duration.ZERO);
         assertWipedNoLaterThan(c, wipedNanos);
-    }
-
-    @Test
-    void aMendFromAMemberThatMissedAnErasureDoesNotBringItBack() {
-        replicate();
-        cluster.isolate("c");
-        erase(0);
-        Wiping.begin(a);
-        cluster.runFor(ofMinutes(1));
-        assertThat(Wiping.marksOn(a)).hasSize(1);
-        c.disk().fill();
-        cluster.runFor(ofSeconds(5));
-        cluster.network().heal();
-        b.endpoint().to(a.endpoint()).cut(Wire.Cut.HOLDS);
-
-        while (a.canRead(stream, 0)) {
-            a.rotHistory();
-        }
-        cluster.runFor(ofSeconds(2));
-        var _ = stream.tryReadAll();
-        cluster.runFor(TIME_TO_SEAL);
-
-        assertThat(Wiping.marksOn(c)).hasSize(2);
-        assertThat(a.canRead(stream, 0)).isTrue();
-        assertThat(Wiping.marksOn(a)).hasSize(1);
     }
 
     /** Their owner's clock stands still, so it never finds them old enough to free. */
