@@ -25,7 +25,7 @@
 **Backups without the ids.** Neither a leader nor a command of 70ac8b2b gathers any, and nor does a backup that cannot read the stream. Such an entry now counts as holding every id, unless the stream has lost no event or its first kept event is over four minutes old.
 No manifest says when its run ended, so the wait counts from that file's own time, and a fresh copy of it starts the wait again. The test is `ReleasedBackupTest.aRetryBringsNothingBackFromABackupOfThatReleasesNodes`.
 
-**Wrong clocks.** The restore compared the filter's time with its own clock, and the new nodes with theirs, so any clock that was wrong by minutes ended the protection early. `RestoreClocks` now takes the filter's age by the slower of its own clock and the cluster's, counts one from the future as new, and writes its time as the cluster will read it. The test is `RestoreClocksTest`.
+**Wrong clocks.** The restore compared the filter's time with its own clock, and the new nodes with theirs, so any clock that was wrong by minutes ended the protection early. `RestoreClocks` now takes the filter's age by the slower of its own clock and the cluster's, counts one from the future as new, and writes its time as the cluster will read it. A leader holds an append if its own clock or the registry's says so. The tests are `RestoreClocksTest` and `ImportTest.aLeaderWithAWrongClockStillKnowsTheRetryOfAnEventThatWasGoneBeforeTheBackup`.
 A timer cannot replace that: the two clusters share none, so every restore would have to hold a busy stream's appends for four minutes, however old its backup.
 
-**What remains.** One node whose clock differs by minutes from the rest of its cluster still ends the protection early for the streams that it leads. A salvage gathers ids by the events' times, and so misses those that a slow clock stamped.
+**What remains.** Two wrong clocks can still end the protection early. A salvage gathers ids by the events' times, and so misses those that a slow clock stamped.

@@ -48,6 +48,16 @@ public final class Ages {
         return ages;
     }
 
+    /**
+     * The time of day from which imported births are counted back. It is the earlier of the sender's and this node's, so that a fast one
+     * makes nothing expire early. The registry may share a machine with either, so it outvotes that only if the births have yet to come by it.
+     */
+    public static long presentOfImport(ImportedBirths births, long senderMillis, long ownMillis, long registryMillis) {
+        long earlier = Math.min(senderMillis, ownMillis);
+        boolean isSlow = births.before(births.millis().size()) - Limits.MAX_CLOCK_SKEW_MILLIS > earlier;
+        return isSlow ? Math.clamp(registryMillis, earlier, Math.max(senderMillis, ownMillis)) : earlier;
+    }
+
     /** How old the events are at least, when the clock of their births has that reading. */
     public static Births of(List<Run> runs, Births births, ClockHistory history, long nowMillis) {
         Births ages = Births.NONE;

@@ -101,7 +101,9 @@ public final class RetryDetector {
     public static boolean mayRepeatUnrestored(DedupContext shard, StreamRecord record, EventBlock events) {
         for (ForcedRecovery each = record.recovery(); each != null; each = each.earlier()) {
             GoneIds gone = each.goneIds();
-            if (!gone.isEmpty() && gone.isCurrentAt(shard.host.wallMillis()) && gone.mayHold(events)) {
+            if (!gone.isEmpty()
+                    && (gone.isCurrentAt(shard.host.wallMillis()) || gone.isCurrentAt(shard.clock.registryWallMillis()))
+                    && gone.mayHold(events)) {
                 return true;
             }
         }

@@ -6,6 +6,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
@@ -14,6 +15,7 @@ import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.GoneIds;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.cluster.SimNode;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams that a restore creates at a position above 0, and fills with events that keep their own times. */
 class ImportTest {
@@ -260,6 +263,41 @@ class ImportTest {
         cluster.stream(STREAM).history().keeping().restoredWith(stream.retention());
         assertThat(cluster.registry().administer(new AdminRequest.CreateStreams(List.of(stream))))
                 .isEqualTo(new RegistryReply.Streams(List.of(), null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneSlowClockBringsNoEventBackThatHasJustExpired(boolean isTheLeaders) {
+        var cluster = SimulatedCluster.of(1, "a");
+        long now = timeOfDay(cluster);
+        create(cluster, 1, 40_000);
+        cluster.node("a").skewClock(Duration.ofHours(isTheLeaders ? -1 : 0));
+        long senderMillis = isTheLeaders ? now : now - HOUR;
+        EventBlock events = EventBlock.concat(List.of(event(1, now - 50_000), event(2, now - 10_000)));
+
+        assertThat(cluster.client()
+                        .callUnchecked((core, to) -> core.append(
+                                STREAM, FIRST, events, senderMillis, ImportedBirths.NONE, TIMEOUT_MILLIS, to)))
+                .isInstanceOf(Response.Appended.class);
+
+        assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-60, 60})
+    void aLeaderWithAWrongClockStillKnowsTheRetryOfAnEventThatWasGoneBeforeTheBackup(int minutes) {
+        var cluster = SimulatedCluster.of(1, "a");
+        EventBlock retry = appendOf(7, 1, 0);
+        GoneIds gone = GoneIds.NONE.with(retry, 0).seenAt(timeOfDay(cluster));
+        cluster.stream(STREAM).history().keeping().restoredWith(Retention.EVERYTHING);
+        cluster.registry()
+                .administer(new AdminRequest.CreateStreams(List.of(
+                        new NewStream(STREAM, 1, Retention.EVERYTHING, ForcedRecovery.NONE.thenRestored(9, 0, gone)))));
+        cluster.node("a").skewClock(Duration.ofMinutes(minutes));
+
+        assertThat(appendAnywhere(cluster, retry)).isInstanceOf(Response.Failure.class);
+        cluster.runFor(Duration.ofMinutes(4));
+        assertThat(appendAnywhere(cluster, retry)).isInstanceOf(Response.Appended.class);
     }
 
     private static Response.Retained retain(SimulatedCluster cluster, RetentionChange change) {
