@@ -6,7 +6,7 @@
 
 **Cause.** Nodes kept the table of tokens only in memory.
 
-**Fix.** Each node saves the revoked tokens in `revoked-tokens` whenever it hears of a new table. An inventory carries them into the rebuild, and a salvage into its manifest. Both give them to the new registry as revoked, so a later restore of settings cannot bring them back either. Release 0.4.0 ignores the file.
+**Fix.** Each node saves the revoked tokens in `registry-members.revoked` whenever it hears of a new table. An inventory carries them into the rebuild, and a salvage into its manifest. Both give them to the new registry as revoked, so a later restore of settings cannot bring them back either. Release 0.4.0 ignores the file.
 
 **Tests.** `RebuiltRegistryTest.aTokenThatWasRevokedAfterTheLastSaveStaysRevokedAfterARebuildOrASalvage`.
 

@@ -158,8 +158,8 @@ public final class BackupDirectory implements AutoCloseable {
 
     /**
      * Each part numbers its own generations, so after one has missed a run, a number stands for different days. Parts never begin at
-     * quite the same time, so one that began in the last fifth of the time between two runs of another belongs with the later. So does one
-     * that began nearer to the later, counting from how far apart the two parts began the time before.
+     * quite the same time, so one that began in the last fifth of the time between two runs of another belongs with the later. A run that was
+     * interrupted may have been a late second attempt. So there it is enough to have begun nearer to it, counting from how far apart the two parts began the time before.
      */
     private void requireSameRound(List<Generation> chosen) {
         Generation last = chosen.stream()
@@ -177,7 +177,7 @@ public final class BackupDirectory implements AutoCloseable {
                         && ownMillis < lastMillis
                         && next.begunMillis()
                                 .filter(millis -> lastMillis > millis - (millis - ownMillis) / 5
-                                        || shiftedMillis > millis - (millis - ownMillis) / 2)
+                                        || (!next.isFinished() && shiftedMillis > millis - (millis - ownMillis) / 2))
                                 .isPresent()) {
                     throw new BackupException("the parts' generations are out of step: generation " + last.number()
                             + " of part " + last.part() + " began at " + Instant.ofEpochMilli(lastMillis)

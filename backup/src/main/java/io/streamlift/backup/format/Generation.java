@@ -172,10 +172,6 @@ public record Generation(BackupDirectory directory, Part part, int number) {
         try {
             store().delete(manifestFile());
             store().deleteFolder(folder());
-            if (directory.namesIn(folder()).findAny().isPresent()) {
-                throw new BackupException(
-                        store().locate(folder()) + " still has files after it was deleted; run this again");
-            }
         } catch (IOException e) {
             throw BackupException.of(store().locate(folder()), e);
         }

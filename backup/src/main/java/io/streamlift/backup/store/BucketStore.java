@@ -102,6 +102,10 @@ public final class BucketStore implements BackupStore {
                 .gather(Gatherers.mapConcurrent(
                         DELETIONS_AT_ONCE, object -> deleteObject(folder + "/" + object.name())))
                 .forEach(_ -> {});
+        // A shallow listing may show folders that are empty.
+        if (!bucket.list(folder + "/", false).isEmpty()) {
+            throw new IOException("it still has files after they were deleted; run this again");
+        }
     }
 
     @Override

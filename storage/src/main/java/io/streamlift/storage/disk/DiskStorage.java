@@ -32,8 +32,8 @@ public final class DiskStorage implements AutoCloseable {
     /** The name of a file in the data directory that is the server's, and that storage leaves alone. */
     public static final String REGISTRY_MEMBERS = "registry-members";
 
-    /** The file in the data directory that has the tokens which the node knows to be revoked. */
-    public static final String REVOKED_TOKENS = "revoked-tokens";
+    /** The file in the data directory that has the tokens which the node knows to be revoked. Release 0.4.0 takes a file of that name for its own. */
+    public static final String REVOKED_TOKENS = REGISTRY_MEMBERS + ".revoked";
 
     /** The folder of the events that streams went on without after a vouch. Storage leaves it alone. */
     public static final String SAVED_COPIES = "saved-copies";

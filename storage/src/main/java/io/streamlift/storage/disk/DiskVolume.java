@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * node.lock
  * registry-members
- * revoked-tokens
  * reserve        room for a start on a full disk
  * join-token     only while a new node/ waits to be admitted
  * node/          identity, and the files of the journal and the store
@@ -164,7 +163,6 @@ final class DiskVolume implements Volume, AutoCloseable {
                     || name.startsWith(SET_ASIDE)
                     || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
-                    || name.startsWith(DiskStorage.REVOKED_TOKENS)
                     || name.equals(DiskStorage.SAVED_COPIES)
                     || name.startsWith(".")
                     || name.equals("lost+found"))) {

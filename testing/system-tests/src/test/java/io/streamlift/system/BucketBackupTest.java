@@ -236,6 +236,7 @@ class BucketBackupTest {
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
                     request.getRequestBody().readAllBytes();
                     if (request.getRequestMethod().equals("PUT")) {
+                        request.getResponseHeaders().add("ETag", "\"1-1\"");
                         answer(request, status, status == 200 ? "" : "<Error><Code>NotImplemented</Code></Error>");
                     } else {
                         answer(request, 200, "<ListBucketResult><Name>backups</Name></ListBucketResult>");

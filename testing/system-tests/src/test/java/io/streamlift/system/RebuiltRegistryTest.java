@@ -254,7 +254,7 @@ class RebuiltRegistryTest {
             cluster.cli("backup create " + dir.resolve("backup")).succeeded();
             cluster.client.admin().revokeToken(leaked.id()).join();
             eventually(
-                    "the node has saved that", () -> Files.exists(node.dataDir().resolve("revoked-tokens")));
+                    "the node has saved that", () -> Files.exists(node.dataDir().resolve("registry-members.revoked")));
             loseRegistry(local);
             local.stop();
 

@@ -33,7 +33,8 @@ class SalvagedExpiryTest {
             Cli.run("backup salvage " + dir + " " + left.dataDir()).failedSaying("most of its nodes are missing");
 
             assertThat(Cli.run("backup verify " + dir + " --json")
-                            .json()
+                            .jsonLines()
+                            .getFirst()
                             .get("events")
                             .asLong())
                     .isZero();
