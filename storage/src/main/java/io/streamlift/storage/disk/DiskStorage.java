@@ -35,6 +35,9 @@ public final class DiskStorage implements AutoCloseable {
     /** The file in the data directory that has the tokens which the node knows to be revoked. Release 0.4.0 takes a file of that name for its own. */
     public static final String REVOKED_TOKENS = REGISTRY_MEMBERS + ".revoked";
 
+    /** The file that holds what the node has yet to report to the audit trail. */
+    public static final String AUDIT_NOTES = "audit-notes";
+
     /** The folder of the events that streams went on without after a vouch. Storage leaves it alone. */
     public static final String SAVED_COPIES = "saved-copies";
 
