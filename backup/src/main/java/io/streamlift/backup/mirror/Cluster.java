@@ -132,6 +132,11 @@ final class Cluster {
         return page(bytes, (core, to) -> core.read(stream, from, Integer.MAX_VALUE, false, bytes, changeMillis, to));
     }
 
+    /** One page of stand-ins with the ids of events that are gone. It begins beyond that position if those have been freed. */
+    CompletableFuture<Response.Page> goneIds(StreamName stream, long from) {
+        return page(0, (core, to) -> core.goneIds(stream, from, questionMillis, to));
+    }
+
     /** Empty if the stream shows no event. */
     CompletableFuture<Optional<StoredEvent>> last(StreamName stream) {
         return page(0, (core, to) -> core.read(stream, Request.END, 1, true, 1, questionMillis, to))
@@ -180,7 +185,14 @@ final class Cluster {
     private CompletableFuture<Response> send(int estimatedBytes, Link.Call call) {
         Link.Call patient = (core, to) -> {
             core.setPatient(true);
-            call.start(core, to);
+            // No wait brings back a cluster that has been replaced, or whose registry has been rebuilt.
+            call.start(
+                    core,
+                    answer -> to.accept(
+                            answer instanceof Response.Failure && core.isClusterReplaced()
+                                    ? new Response.Failure(
+                                            0, ErrorCode.DENIED, "another cluster has its addresses. Run the mirror again")
+                                    : answer));
             core.setPatient(false);
         };
         return link.send(pace, estimatedBytes, patient);

@@ -104,6 +104,7 @@ public final class Mirror {
         if (follower != null && nowMillis - changedMillis > GIVE_UP_MILLIS) {
             stepDown(() -> {});
         }
+        context.sourceVersion().tick();
         context.watch().tick();
         if (follower != null) {
             follower.tick();

@@ -11,7 +11,6 @@ import java.util.function.LongSupplier;
  * @param driver that of the source's client
  * @param firstEpoch a new stream of the standby begins this far above the epoch of its source's last recovery
  * @param factor as in {@link Mirror.Options}
- * @param sourceVersion the source's cluster version when the mirror started
  */
 record MirrorContext(
         Cluster source,
@@ -24,7 +23,7 @@ record MirrorContext(
         int vouches,
         int firstEpoch,
         int factor,
-        int sourceVersion,
+        VersionWatch sourceVersion,
         StandbyWatch watch) {
     /** The factor of a new stream of the standby, given that of its source. */
     int factorFor(int theirs) {

@@ -83,7 +83,7 @@ final class Setup {
                                 feed.vouches(),
                                 mark.epoch(),
                                 options.factor(),
-                                sourceVersion,
+                                new VersionWatch(Cluster.source(toSource), driver.clockMillis(), sourceVersion),
                                 new StandbyWatch(
                                         Cluster.standby(toStandby), driver.clockMillis(), standbyVersion, to))));
     }

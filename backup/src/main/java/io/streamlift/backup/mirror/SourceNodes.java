@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * audits, until each has made one that began after the drop. A node that does not answer holds it too, until it is retired.
  */
 final class SourceNodes {
-    private static final long VERSION_PERIOD_MILLIS = 1_000;
-
     /** A node is named once it is this far behind. */
     private static final long NAMED_MILLIS = 5_000;
 
@@ -37,20 +34,17 @@ final class SourceNodes {
     private final MirrorContext context;
     private final Set<Integer> toAudit = new HashSet<>();
     private @Nullable ClusterView view;
-    private int version;
-    private long versionDueMillis = Long.MIN_VALUE;
     private long provenMillis;
     private String holdUp = "";
 
     SourceNodes(MirrorContext context) {
         this.context = context;
-        version = context.sourceVersion();
         provenMillis = context.nowMillis();
     }
 
     /** Whether the nodes know the question. Until then an answer shows only that they are alive. */
     boolean canTell() {
-        return version >= ClusterVersion.FIFTH;
+        return context.sourceVersion().isFifth();
     }
 
     /** Which nodes have kept the moment from advancing for some time, and how; or empty. */
@@ -60,7 +54,6 @@ final class SourceNodes {
 
     /** Gives the moment, unless the answers show none. */
     CompletableFuture<OptionalLong> ask() {
-        refreshVersion();
         ClusterView known = view;
         if (known == null) {
             return fetchView(NodeList.NOBODY);
@@ -142,13 +135,6 @@ final class SourceNodes {
             }
             return OptionalLong.empty();
         });
-    }
-
-    private void refreshVersion() {
-        if (!canTell() && context.nowMillis() >= versionDueMillis) {
-            versionDueMillis = context.nowMillis() + VERSION_PERIOD_MILLIS;
-            var _ = context.source().version().thenAccept(latest -> version = Math.max(version, latest));
-        }
     }
 
     /** Negative if the node gave no answer. */

@@ -22,7 +22,7 @@ final class StandbyRecords {
     }
 
     /** Whether the standby's restore is the one for that source, whatever its note. */
-    static boolean remembers(ForcedRecovery own, StreamRecord source, GoneIds gone) {
+    private static boolean remembers(ForcedRecovery own, StreamRecord source, GoneIds gone) {
         return own.isRestore() && new StandbyNote.None().on(own).equals(recoveryFor(source, own.epoch(), gone));
     }
 
@@ -63,6 +63,7 @@ final class StandbyRecords {
         }
         ForcedRecovery own = copy.recovery();
         return own.isStandby()
+                && !(StandbyNote.of(own) instanceof StandbyNote.Lost)
                 && remembers(own, source, own.goneIds())
                 && held.hasLimitsOf(wanted)
                 && (wanted.hasLimitsOf(Retention.EVERYTHING)

@@ -3,7 +3,6 @@ package io.streamlift.backup.mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.backup.Listing;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.mirror.MirrorReport;
@@ -26,7 +25,7 @@ final class StandbyWatch {
 
     private final Cluster standby;
     private final LongSupplier clockMillis;
-    private int version;
+    private final VersionWatch version;
     private int nodes;
     private long vouches = -1;
     private List<Problem> problems = List.of();
@@ -39,7 +38,7 @@ final class StandbyWatch {
     StandbyWatch(Cluster standby, LongSupplier clockMillis, int version, ClusterView view) {
         this.standby = standby;
         this.clockMillis = clockMillis;
-        this.version = version;
+        this.version = new VersionWatch(standby, clockMillis, version);
         nodes = nodesOf(view);
     }
 
@@ -49,13 +48,14 @@ final class StandbyWatch {
     }
 
     void tick() {
+        version.tick();
         long askedMillis = clockMillis.getAsLong();
         if (asking || askedMillis < dueMillis) {
             return;
         }
         asking = true;
         dueMillis = askedMillis + PERIOD_MILLIS;
-        var _ = askVersion()
+        var _ = countNodes()
                 .thenCompose(_ -> list(StreamCondition.LOST))
                 .thenCompose(lost -> list(StreamCondition.WAITING).thenCompose(waiting -> {
                     take(lost, waiting);
@@ -69,7 +69,7 @@ final class StandbyWatch {
     }
 
     boolean hasFifthVersion() {
-        return version >= ClusterVersion.FIFTH;
+        return version.isFifth();
     }
 
     /** The factor to ask for. From the fifth version on, the registry gives a stream the rest of its replicas once it has the nodes. */
@@ -100,14 +100,8 @@ final class StandbyWatch {
         return faults;
     }
 
-    private CompletableFuture<?> askVersion() {
-        return hasFifthVersion()
-                ? completedFuture(version)
-                : standby.version().thenCombine(standby.view(), (latest, view) -> {
-                    nodes = nodesOf(view);
-                    version = Math.max(version, latest);
-                    return version;
-                });
+    private CompletableFuture<?> countNodes() {
+        return hasFifthVersion() ? completedFuture(nodes) : standby.view().thenAccept(view -> nodes = nodesOf(view));
     }
 
     private CompletableFuture<?> askVouches() {

@@ -56,14 +56,7 @@ record Step(long position, EventBlock events, long gap, boolean restarts, boolea
         return restarts && (maxCount == Retention.UNLIMITED || maxCount > firstAppendCount());
     }
 
-    /** The events, after the stand-ins. */
-    EventBlock toImport() {
-        List<EventBlock> blocks = new ArrayList<>(Collections.nCopies((int) gap, STAND_IN.continued()));
-        blocks.add(events);
-        return EventBlock.concat(blocks);
-    }
-
-    /** The births of {@link #toImport}. A stand-in is as old as the first event, or it would age those before it. */
+    /** The births of the stand-ins and the events. A stand-in is as old as the first event, or it would age those before it. */
     ImportedBirths withStandIns(ImportedBirths births) {
         List<Long> millis =
                 new ArrayList<>(Collections.nCopies((int) gap, births.millis().getFirst()));

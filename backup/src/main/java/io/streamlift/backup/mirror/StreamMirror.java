@@ -1,7 +1,7 @@
 package io.streamlift.backup.mirror;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static io.streamlift.backup.mirror.StreamPair.then;
 
 import io.streamlift.backup.PageCursor;
 import io.streamlift.backup.mirror.Link.Pace;
@@ -16,15 +16,11 @@ import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.Notice;
-import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
-import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.GoneIds;
-import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +49,6 @@ final class StreamMirror {
     /** A filter of gone ids is dated ahead, so that a stream which keeps losing events need not record it each time. */
     private static final long GONE_IDS_AHEAD_MILLIS = 10_000;
 
-    /** The longest that the two clusters may differ on when an event expires. */
-    private static final long EXPIRY_SLACK_MILLIS = 2_000;
-
     /**
      * What is to be reached.
      *
@@ -74,12 +67,13 @@ final class StreamMirror {
     private final PageBudget pages;
     private final StreamName name;
     private final StandbyStream copy;
+    private final StreamPair pair;
+    private final RetentionCopy retention;
+    private final Divergence divergence;
     private final long firstKept;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
     private long goalEnd;
-    private boolean wantsMetadata;
-    private Pace pace;
     private boolean readsLarge;
     private int roundsInVain;
     private int largestPageBytes;
@@ -95,6 +89,7 @@ final class StreamMirror {
             PageBudget pages,
             StreamName name,
             StandbyStream copy,
+            CommonErasures.Cursor erasedThrough,
             Goal goal) {
         this.context = context;
         this.creations = creations;
@@ -103,8 +98,9 @@ final class StreamMirror {
         this.copy = copy;
         firstKept = goal.firstKept();
         goalEnd = goal.end();
-        wantsMetadata = goal.withMetadata();
-        pace = goal.pace();
+        pair = new StreamPair(context, name, copy, goal.pace());
+        retention = new RetentionCopy(pair, goal.withMetadata());
+        divergence = new Divergence(pair, retention, erasedThrough);
     }
 
     /** Fails with a {@link MirrorException}. */
@@ -149,13 +145,13 @@ final class StreamMirror {
             return again(copy.settleSkip(standby()));
         }
         Response.Surveyed before = seen;
-        if (pace != Pace.NONE && before == null) {
+        if (pair.pace != Pace.NONE && before == null) {
             return again(survey());
         }
         Supplier<CompletableFuture<Boolean>> copyPage =
                 () -> read(before).thenCompose(page -> survey().thenCompose(state -> compare(before, page, state)));
         // The feed bounds its own news, which must not wait behind history.
-        return pace == Pace.NONE ? copyPage.get() : pages.holding(estimatedPageBytes(before), copyPage);
+        return pair.pace == Pace.NONE ? copyPage.get() : pages.holding(estimatedPageBytes(before), copyPage);
     }
 
     private CompletableFuture<Boolean> begin(Response.Surveyed state) {
@@ -173,13 +169,15 @@ final class StreamMirror {
         ForcedRecovery recovery =
                 StandbyRecords.recoveryFor(record, record.recovery().epoch() + context.firstEpoch(), goneIdsOf(state));
         int factor = context.factorFor(Math.max(record.factor(), record.next().size()));
-        Retention retention = kept.from(state.firstPosition() - (hasOnlyExpired ? 1 : 0));
+        Retention from = kept.from(state.firstPosition() - (hasOnlyExpired ? 1 : 0));
         // Every set of metadata makes an epoch.
-        wantsMetadata |= record.epoch() > 1 && !retention.keepsEverything();
-        pace = state.bytes() > Limits.PAGE_BYTES ? Pace.APPENDS : pace;
+        if (record.epoch() > 1 && !from.keepsEverything()) {
+            retention.doubtMetadata();
+        }
+        pair.pace = state.bytes() > Limits.PAGE_BYTES ? Pace.APPENDS : pair.pace;
         // Nodes store a record once they are asked for the stream, and a rebuilt registry has only what they store.
         boolean getsNoEvent = state.firstPosition() == state.nextPosition();
-        return again(copy.create(creations, new NewStream(name, factor, retention, recovery))
+        return again(copy.create(creations, new NewStream(name, factor, from, recovery))
                 .thenCompose(isNew -> isNew && getsNoEvent ? copy.look(standby()) : completedFuture(isNew)));
     }
 
@@ -188,7 +186,7 @@ final class StreamMirror {
     }
 
     private int readLimit() {
-        return pace == Pace.NONE ? FIRST_READ_EVENTS : Limits.MAX_READ_EVENTS;
+        return pair.pace == Pace.NONE ? FIRST_READ_EVENTS : Limits.MAX_READ_EVENTS;
     }
 
     private int estimatedPageBytes(Response.@Nullable Surveyed before) {
@@ -230,18 +228,14 @@ final class StreamMirror {
             return copy.change(standby(), new RetentionChange(Request.END, null, true));
         }
         int recoveryEpoch = state.record().recovery().epoch();
-        boolean isRecorded = isRecorded(state);
+        boolean isRecorded = divergence.isRecorded(state);
         if (!isRecorded && (before == null || before.record().recovery().epoch() != recoveryEpoch)) {
             // The page may be of the history before that recovery.
             return completedFuture(false);
         }
         long end = copy.end();
-        long lostBelow = lostBelow(state);
-        if (lostBelow > 0) {
-            return diverge(state, "the source's recovery has given up the events below " + lostBelow);
-        }
         if (state.nextPosition() < end) {
-            return diverge(state, "the source has lost events: it ends at " + state.nextPosition());
+            return divergence.stop(state, "the source has lost events: it ends at " + state.nextPosition());
         }
         if (copy.last() == null) {
             return follow(page, state, false);
@@ -249,74 +243,85 @@ final class StreamMirror {
         if (page.events().count() > 0 && page.firstPosition() == end - 1) {
             return LastEvent.of(page.events().slice(0, 1)).equals(copy.last())
                     ? follow(page, state, false)
-                    : diverge(state, "the source has another event at position " + (end - 1));
+                    : divergence.stop(state, "the source has another event at position " + (end - 1));
         }
         if (state.firstPosition() < end) {
             return completedFuture(false);
         }
+        long lostBelow = divergence.lostBelow(state);
         // The source keeps none of the standby's positions, so nothing shows whether a recovery has changed them.
-        return follow(page, state, !isRecorded);
+        return lostBelow > 0
+                ? divergence.stop(state, Divergence.describeLoss(lostBelow))
+                : follow(page, state, !isRecorded);
     }
 
     /**
-     * Takes the first action that is needed, and then goes on with the same page, or it would never catch up with a tight limit.
+     * Takes each action that is needed with the same page, or it would never catch up with a tight limit.
      *
      * @param dropsOld whether the events that the standby shows must go before any others come
      */
     private CompletableFuture<Boolean> follow(Response.Page page, Response.Surveyed state, boolean dropsOld) {
-        Step step = Step.of(
-                copy,
-                page,
-                state,
-                context.watch().hasFifthVersion() && state.nextPosition() <= StandbyNote.MAX_POSITION);
-        Supplier<CompletableFuture<Boolean>> rest = () -> follow(page, state, dropsOld);
-        if (step.gap() > MAX_GAP_EVENTS) {
-            throw MirrorException.diverged("the source has deleted over " + MAX_GAP_EVENTS
-                    + " events beyond the standby's end, which is at " + copy.end());
-        }
+        boolean canSkip = context.watch().hasFifthVersion() && state.nextPosition() <= StandbyNote.MAX_POSITION;
+        Step step = Step.of(copy, page, state, canSkip);
         Retention wanted = state.record().retention();
+        if (step.gap() > MAX_GAP_EVENTS) {
+            return then(retention.retain(copy.end(), wanted), () -> {
+                throw MirrorException.diverged("the source has deleted over " + MAX_GAP_EVENTS
+                        + " events beyond the standby's end, which is at " + copy.end());
+            });
+        }
         boolean hides = step.leavesGap() && !StandbyRecords.hidesStandIns(wanted);
+        Retention limits =
+                hides ? new Retention(0, StandbyRecords.HIDING_AGE_MILLIS, wanted.maxCount(), false) : wanted;
         boolean empties = copy.last() != null && (step.leavesGap() || (dropsOld && !step.restarts()));
-        Retention next = new Retention(
-                empties ? copy.end() : step.restarts() ? 0 : truncationFor(state),
-                hides ? StandbyRecords.HIDING_AGE_MILLIS : wanted.maxAgeMillis(),
-                wanted.maxCount(),
-                false);
-        if (!keeps(next)) {
-            return then(retain(next), () -> follow(page, state, dropsOld && !empties));
+        long first = empties ? copy.end() : step.restarts() ? 0 : truncationFor(state);
+        if (!retention.keeps(first, limits)) {
+            return then(retention.retain(first, limits), () -> follow(page, state, dropsOld && !empties));
         }
         // Any later change of the record would count the events that have expired as deleted.
-        if (wantsMetadata && !hides) {
-            return then(copyMetadata(), rest);
-        }
-        ForcedRecovery own = copy.record().recovery();
-        GoneIds gone = step.gap() > 0 && !covers(own.goneIds(), state.goneIds()) ? goneIdsOf(state) : own.goneIds();
-        ForcedRecovery recovery = StandbyRecords.recoveryFor(state.record(), own.epoch(), gone);
-        if (step.needsSkip(wanted) || (step.restarts() && dropsOld)) {
-            // Only the mirror that has noted a skip imports under it, and only in that epoch.
-            return then(
-                    copy.remember(standby(), new StandbyNote.Skip(step.position()).on(recovery)),
-                    () -> store(step, page, state));
-        }
-        if (!StandbyRecords.remembers(own, state.record(), gone) || StandbyNote.of(own) instanceof StandbyNote.Lost) {
-            return then(copy.remember(standby(), recovery), () -> fill(step, page, state));
-        }
-        return fill(step, page, state);
+        return then(
+                hides ? completedFuture(true) : retention.copyMetadata(),
+                () -> standInsFor(step, state)
+                        .thenCompose(standIns -> then(
+                                remember(step, standIns, state, dropsOld),
+                                () -> step.leavesGap() ? fillGap(step, page, state) : store(step, standIns, page, state))));
     }
 
-    private CompletableFuture<Boolean> fill(Step step, Response.Page page, Response.Surveyed state) {
-        if (!step.leavesGap()) {
-            return store(step, page, state);
+    private CompletableFuture<StandIns> standInsFor(Step step, Response.Surveyed state) {
+        long count = step.restarts() ? step.gap() : 0;
+        return count > 0 && !state.goneIds().isEmpty() && context.sourceVersion().isFifth()
+                ? StandIns.fetch(source(), name, copy.end(), step.position())
+                : completedFuture(StandIns.blank(count));
+    }
+
+    /** Brings the standby's restore up to what the step needs. */
+    private CompletableFuture<Boolean> remember(Step step, StandIns standIns, Response.Surveyed state, boolean dropsOld) {
+        ForcedRecovery own = copy.record().recovery();
+        boolean missesIds = step.gap() > 0 && !standIns.haveIds() && !covers(own.goneIds(), state.goneIds());
+        GoneIds gone = missesIds ? goneIdsOf(state) : own.goneIds();
+        ForcedRecovery recovery = StandbyRecords.recoveryFor(state.record(), own.epoch(), gone);
+        if (step.needsSkip(state.record().retention()) || (step.restarts() && dropsOld)) {
+            // Only the mirror that has noted a skip imports under it, and only in that epoch.
+            return copy.remember(standby(), new StandbyNote.Skip(step.position()).on(recovery));
         }
+        long lostBelow = divergence.lostBelow(state);
+        // A skip that is left does no harm, and is not worth an epoch.
+        StandbyNote note = lostBelow > 0
+                ? new StandbyNote.Lost(lostBelow)
+                : StandbyNote.of(own) instanceof StandbyNote.Skip left ? left : new StandbyNote.None();
+        return note.on(recovery).equals(own) ? completedFuture(true) : copy.remember(standby(), note.on(recovery));
+    }
+
+    private CompletableFuture<Boolean> fillGap(Step step, Response.Page page, Response.Surveyed state) {
         roundsInVain = 0;
         return then(
                 copy.storeStandIns(standby(), step.position(), context.wallMillis()), () -> follow(page, state, false));
     }
 
-    private CompletableFuture<Boolean> store(Step step, Response.Page page, Response.Surveyed state) {
+    private CompletableFuture<Boolean> store(Step step, StandIns standIns, Response.Page page, Response.Surveyed state) {
         EventBlock events = step.events();
         if (page.events().sizeBytes() > Limits.PAGE_BYTES / 2 && step.position() + events.count() < goalEnd) {
-            pace = pace.atLeast(Pace.NETWORK);
+            pair.pace = pair.pace.atLeast(Pace.NETWORK);
         }
         if (events.count() == 0) {
             readsLarge = page.events().count() > 0;
@@ -325,13 +330,13 @@ final class StreamMirror {
         long wallMillis = context.wallMillis();
         boolean followsEvent = copy.last() != null && context.watch().hasFifthVersion();
         var births = ages.birthsOf(step.position(), events, followsEvent, wallMillis, context.nowMillis());
-        return then(copy.store(standby(), step.toImport(), step.withStandIns(births), wallMillis), () -> {
+        EventBlock all = step.gap() == 0 ? events : EventBlock.concat(List.of(standIns.events(), events));
+        return then(copy.store(standby(), all, step.withStandIns(births), wallMillis), () -> {
             roundsInVain = 0;
             readsLarge = false;
-            Retention wanted = limitsFrom(truncationFor(state), state);
             return then(
                     copy.settleSkip(standby()),
-                    () -> then(keeps(wanted) ? completedFuture(true) : retain(wanted), () -> finish(state)));
+                    () -> then(retention.retain(truncationFor(state), state.record().retention()), () -> finish(state)));
         });
     }
 
@@ -339,140 +344,20 @@ final class StreamMirror {
     private long truncationFor(Response.Surveyed state) {
         long first = state.record().retention().firstPosition();
         boolean isEmpty = state.firstPosition() == state.nextPosition();
-        return first < copy.end() || (first == copy.end() && isEmpty) ? first : 0;
-    }
-
-    private static Retention limitsFrom(long firstPosition, Response.Surveyed state) {
-        Retention limits = state.record().retention();
-        return new Retention(firstPosition, limits.maxAgeMillis(), limits.maxCount(), false);
-    }
-
-    private boolean keeps(Retention wanted) {
-        return copy.retention().hasLimitsOf(wanted) && copy.retention().firstPosition() >= wanted.firstPosition();
-    }
-
-    private CompletableFuture<Boolean> retain(Retention wanted) {
-        boolean changesLimits = !copy.retention().hasLimitsOf(wanted);
-        // A change of limits gives the metadata a revision of the standby's own.
-        wantsMetadata |= changesLimits;
-        var limits = changesLimits ? new RetentionChange.Limits(wanted.maxAgeMillis(), wanted.maxCount()) : null;
-        return copy.change(standby(), new RetentionChange(wanted.firstPosition(), limits, false));
+        boolean isDue = first < copy.end() || (first == copy.end() && isEmpty);
+        return isDue && divergence.lostBelow(state) == 0 ? first : 0;
     }
 
     private CompletableFuture<Boolean> finish(Response.Surveyed state) {
-        if (copy.end() < goalEnd || copy.first() < firstKept) {
+        if (copy.end() < goalEnd || (copy.first() < firstKept && divergence.lostBelow(state) == 0)) {
             return completedFuture(false);
         }
         return switch (state.record().recovery().modeAt(state.nextPosition())) {
             case StreamMode.Restoring restoring ->
                 throw MirrorException.passing("the source: " + restoring.describeAt(state.nextPosition()));
             case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Standby _ ->
-                then(copyMetadata(), () -> requireAllKept(state));
+                then(retention.copyMetadata(), () -> divergence.requireNone(state, ages));
         };
-    }
-
-    private CompletableFuture<Boolean> copyMetadata() {
-        return wantsMetadata
-                ? compareMetadata().thenApply(isEqual -> {
-                    wantsMetadata = !isEqual;
-                    return isEqual;
-                })
-                : completedFuture(true);
-    }
-
-    private CompletableFuture<Boolean> compareMetadata() {
-        return metadataIn(source()).thenCompose(wanted -> {
-            StreamMetadata latest = wanted.latest();
-            return metadataIn(standby()).thenCompose(held -> {
-                if (Objects.equals(latest, held.latest())) {
-                    return completedFuture(true);
-                }
-                if (latest == null) {
-                    return requireNoMetadataYet();
-                }
-                return copy.change(standby(), new RetentionChange(0, null, false).with(latest));
-            });
-        });
-    }
-
-    /** Metadata cannot be removed. The source is asked again, since another mirror may just have brought its first. */
-    private CompletableFuture<Boolean> requireNoMetadataYet() {
-        return metadataIn(source()).thenApply(wanted -> {
-            if (wanted.latest() == null) {
-                throw MirrorException.diverged("the standby has been given metadata, and the source has none");
-            }
-            return false;
-        });
-    }
-
-    private CompletableFuture<RegistryReply.Metadata> metadataIn(Cluster cluster) {
-        return cluster.ask(new AdminRequest.GetMetadata(name, null), RegistryReply.Metadata.class);
-    }
-
-    /** The standby has more deleted if somebody truncated it, or if events expired there before it heard that the limit was lifted. */
-    private CompletableFuture<Boolean> requireAllKept(Response.Surveyed state) {
-        long first = copy.retention().firstPosition();
-        if (first <= state.firstPosition()) {
-            return completedFuture(true);
-        }
-        Retention limits = state.record().retention();
-        return source().read(name, first - 1, 1, GUESSED_PAGE_BYTES).thenApply(page -> {
-            long wallMillis = context.wallMillis();
-            if (page.events().count() > 0
-                    && page.firstPosition() < first
-                    && !limits.hasExpired(
-                            ages.birthOf(first - 1, page.events().timeMillis(0), wallMillis, context.nowMillis()),
-                            wallMillis + EXPIRY_SLACK_MILLIS)) {
-                throw MirrorException.diverged(
-                        "the standby has deleted the events below " + first + ", but the source keeps some");
-            }
-            return true;
-        });
-    }
-
-    /**
-     * The position below which the standby shows events that a recovery at the source may have lost, or 0. The source's record does not say
-     * whether damage or a truncation raised its first position. So that counts as a loss, until the source lets go of a later event.
-     */
-    private long lostBelow(Response.Surveyed state) {
-        Retention theirs = state.record().retention();
-        long below = lossNote(state).belowPosition();
-        boolean isOverCount =
-                theirs.maxCount() != Retention.UNLIMITED && state.nextPosition() - theirs.maxCount() >= below;
-        return copy.first() < Math.min(below, copy.end()) && state.firstPosition() <= below && !isOverCount ? below : 0;
-    }
-
-    private StandbyNote.Lost lossNote(Response.Surveyed state) {
-        ForcedRecovery own = copy.record().recovery();
-        if (StandbyNote.of(own) instanceof StandbyNote.Lost noted) {
-            return noted;
-        }
-        boolean isNews = !isRecorded(state) && own.isRestore();
-        return new StandbyNote.Lost(
-                isNews ? Math.min(state.record().retention().firstPosition(), StandbyNote.MAX_POSITION) : 0);
-    }
-
-    /** Whether the standby's record has the source's last recovery. */
-    private boolean isRecorded(Response.Surveyed state) {
-        return copy.record().recovery().earlierEpoch()
-                == state.record().recovery().epoch();
-    }
-
-    /** The standby keeps its events, which may be the only copies. Deletions still apply, and no position of the source is trusted on it. */
-    private CompletableFuture<Boolean> diverge(Response.Surveyed state, String reason) {
-        ForcedRecovery own = copy.record().recovery();
-        long theirFirst = state.record().retention().firstPosition();
-        if (!(StandbyNote.of(own) instanceof StandbyNote.Lost)) {
-            ForcedRecovery restore =
-                    own.isRestore() ? own : StandbyRecords.recoveryFor(StreamRecord.NONE, own.epoch(), GoneIds.NONE);
-            ForcedRecovery noted = lossNote(state).on(restore.withCuts(restore.cut(), 0));
-            return then(copy.remember(standby(), noted), () -> diverge(state, reason));
-        }
-        Retention wanted = limitsFrom(lostBelow(state) > 0 ? 0 : Math.min(theirFirst, copy.end()), state);
-        if (!keeps(wanted)) {
-            return then(retain(wanted), () -> diverge(state, reason));
-        }
-        return failedFuture(MirrorException.diverged(reason + ". The standby stays at its end of " + copy.end()));
     }
 
     /** After a promotion, the retry of an append whose events the standby never had must not be stored anew. */
@@ -487,20 +372,14 @@ final class StreamMirror {
     }
 
     private Cluster source() {
-        return context.source().at(pace);
+        return pair.source();
     }
 
     private Cluster standby() {
-        return context.standby().at(pace);
+        return pair.standby();
     }
 
     private static CompletableFuture<Boolean> again(CompletableFuture<?> step) {
         return step.thenApply(_ -> false);
-    }
-
-    /** If the change was not made, the round ends, and the next looks at the standby anew. */
-    private static CompletableFuture<Boolean> then(
-            CompletableFuture<Boolean> change, Supplier<CompletableFuture<Boolean>> rest) {
-        return change.thenCompose(isMade -> isMade ? rest.get() : completedFuture(false));
     }
 }

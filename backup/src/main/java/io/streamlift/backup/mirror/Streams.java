@@ -42,6 +42,7 @@ final class Streams {
     private final LinkedHashMap<StreamName, StandbyStream> remembered = new LinkedHashMap<>();
     private final Map<StreamName, Problem> waiting = new TreeMap<>();
     private final Map<StreamName, Problem> diverged = new TreeMap<>();
+    private final Map<StreamName, CommonErasures.Cursor> erasedThrough = new HashMap<>();
     private final PageBudget pages = new PageBudget();
 
     /** The problems that this round of retries has yet to begin. */
@@ -142,7 +143,10 @@ final class Streams {
         StandbyStream copy = known == null || afresh ? new StandbyStream(stream) : known;
         // Its success ends the problem, so it must do all that the attempt which failed was to do.
         Goal goal = isProblem(stream) ? new Goal(Long.MAX_VALUE, asked.firstKept(), true, asked.pace()) : asked;
-        StreamMirror mirror = new StreamMirror(context, creations, pages, stream, copy, goal);
+        var cursor = diverged.containsKey(stream)
+                ? erasedThrough.computeIfAbsent(stream, _ -> new CommonErasures.Cursor())
+                : new CommonErasures.Cursor();
+        StreamMirror mirror = new StreamMirror(context, creations, pages, stream, copy, cursor, goal);
         var _ = mirror.run().whenComplete((_, failure) -> {
             underWay.remove(stream, outcome);
             if (failure == null) {
@@ -165,6 +169,7 @@ final class Streams {
         if (failure == null) {
             waiting.remove(stream);
             diverged.remove(stream);
+            erasedThrough.remove(stream);
             return new Outcome(true, false, pageBytes);
         }
         String message = String.valueOf(MirrorException.causeOf(failure).getMessage());

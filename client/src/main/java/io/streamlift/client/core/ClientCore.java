@@ -118,6 +118,11 @@ public final class ClientCore {
         dispatcher.dispatch(new TimesCall(stream, deadline(timeoutMillis), to));
     }
 
+    /** Answers as {@link Request.Retain.Intent#ASKS_FOR_GONE_IDS} says, or {@code Failure}. */
+    public void goneIds(StreamName stream, long from, long timeoutMillis, Consumer<Response> to) {
+        dispatcher.dispatch(new GoneIdsCall(stream, from, deadline(timeoutMillis), to));
+    }
+
     /** Answers {@code Surveyed} or {@code Failure}. */
     public void survey(StreamName stream, int leastEpoch, long timeoutMillis, Consumer<Response> to) {
         dispatcher.dispatch(new SurveyCall(stream, leastEpoch, deadline(timeoutMillis), to));
@@ -246,6 +251,11 @@ public final class ClientCore {
     /** What the appends, changes of retention and admin requests that are started from now on ask before each attempt. */
     public void setConsent(Consent consent) {
         this.consent = consent;
+    }
+
+    /** Whether every address that the client was given last answered as a node of another cluster. */
+    public boolean isClusterReplaced() {
+        return dispatcher.isClusterReplaced();
     }
 
     /** The newest view that has come by, or null if none has yet. */

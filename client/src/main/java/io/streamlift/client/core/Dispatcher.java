@@ -384,9 +384,13 @@ final class Dispatcher {
         }
     }
 
+    boolean isClusterReplaced() {
+        return seeds.areAllForeign() && links.anyUsable(0, node -> true) == NodeList.NOBODY;
+    }
+
     private void missDeadline(Call call) {
         counters.count(Counters.Of.MISSED_DEADLINES);
-        String problem = links.view() == null ? seeds.lastProblem() : call.lastProblem;
+        String problem = links.view() == null || isClusterReplaced() ? seeds.lastProblem() : call.lastProblem;
         if (call instanceof StreamCall streamCall) {
             router.forget(streamCall.stream);
             if (problem.equals(ResponseHandler.NO_LEADER)) {

@@ -1,5 +1,7 @@
 package io.streamlift.client.core;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
@@ -23,6 +25,10 @@ final class Seeds {
     private final Consumer<ClusterView> found;
     private final Consumer<String> denied;
     private final List<Visit> visits = new ArrayList<>();
+
+    /** The addresses whose last greeting named another cluster than the one that was asked for. */
+    private final Set<String> foreign = new HashSet<>();
+
     private int next;
     private long nextVisitMillis = Long.MIN_VALUE;
     private String lastProblem;
@@ -43,6 +49,10 @@ final class Seeds {
 
     String lastProblem() {
         return lastProblem;
+    }
+
+    boolean areAllForeign() {
+        return foreign.containsAll(addresses);
     }
 
     /** Asks the next seed, if it is time to. Only nodes of that cluster will answer. */
@@ -70,17 +80,24 @@ final class Seeds {
 
     private final class Visit implements Transport.Inbound {
         final String address;
+        final UUID cluster;
         final long startedMillis;
         final Transport.Channel channel;
 
         Visit(String address, UUID cluster, long startedMillis) {
             this.address = address;
+            this.cluster = cluster;
             this.startedMillis = startedMillis;
             this.channel = transport.open(address, Hello.client(cluster, NodeList.NOBODY), this);
         }
 
         @Override
         public void greeted(Hello.Reply reply) {
+            if (List.of(cluster, Hello.ANY_CLUSTER).contains(reply.cluster()) || cluster.equals(Hello.ANY_CLUSTER)) {
+                foreign.remove(address);
+            } else {
+                foreign.add(address);
+            }
             if (reply.denied() && visits.contains(this)) {
                 denied.accept(reply.refusal());
             }

@@ -86,6 +86,11 @@ public final class Subscription extends Call {
         return ((Request.Subscribe) request()).after() == null || from <= 0 ? -1 : from - 1;
     }
 
+    /** Whether it asks for a position beyond that end. */
+    public boolean beginsBeyond(long end) {
+        return from > end;
+    }
+
     /** Whether that is the last of these events. */
     public boolean follows(EventBlock events) {
         return LastEvent.of(events).equals(((Request.Subscribe) request()).after());

@@ -61,6 +61,9 @@ final class Tails implements Subscription.Source {
         long last = subscription.lastEventPosition();
         if (last >= expiry.firstKept() && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
+        } else if (replica.record().recovery().isStandby()
+                && subscription.beginsBeyond(replica.log().committed().position())) {
+            subscription.fail(ErrorCode.REFUSED, "the mirror has yet to bring " + replica.stream() + " that far");
         } else if (last >= replica.log().committed().position()
                 && replica.record().recovery().isUnfinishedAt(last)
                 && shard.membership.hasFourthVersion()) {

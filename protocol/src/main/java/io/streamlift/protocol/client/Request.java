@@ -198,7 +198,12 @@ public sealed interface Request {
             /** It only asks, and wants {@code Surveyed} for an answer. A node of the second release answers {@code Retained}. */
             SURVEYS,
             /** The same, for {@code Times}. */
-            ASKS_FOR_TIMES
+            ASKS_FOR_TIMES,
+            /**
+             * The same, for a {@code Page} of {@linkplain EventBlock#toStandIns stand-ins} for events that are gone, from the position
+             * {@code expected} on. It leaves out those that are too old to be retried, if they have been freed. It needs the fifth cluster version.
+             */
+            ASKS_FOR_GONE_IDS
         }
 
         /** As {@code ifEpoch}: change nothing, and create nothing. */

@@ -63,11 +63,12 @@ final class RequestCodec {
     private static final int HAS_LAST_EVENT = 128;
     private static final int HAS_USER = 64;
 
-    /** Only a change of retention has these three. */
+    /** Only a change of retention has these four. */
     private static final int KEEPS_LIMITS = 64;
 
     private static final int SETS_LIMITS = 128;
     private static final int ASKS_FOR_TIMES = 16;
+    private static final int ASKS_FOR_GONE_IDS = 8;
 
     /** Only a subscription has this, and only a read is backward. */
     private static final int HAS_SEEN_EPOCH = BACKWARD;
@@ -283,6 +284,7 @@ final class RequestCodec {
             case SETS_LIMITS -> SETS_LIMITS;
             case SURVEYS -> KEEPS_LIMITS | SETS_LIMITS;
             case ASKS_FOR_TIMES -> ASKS_FOR_TIMES;
+            case ASKS_FOR_GONE_IDS -> ASKS_FOR_GONE_IDS;
         };
         writeRouted(kind, retain, flags, retain.expected(), out);
         out.varint(retain.ifEpoch());
@@ -337,7 +339,7 @@ final class RequestCodec {
             boolean exclusive = kind == RETAIN_WITH_METADATA ? in.bool() : kind == RETAIN_EXCLUSIVE;
             StreamMetadata metadata = kind == RETAIN_WITH_METADATA ? StreamMetadata.read(in) : null;
             Intent intent = switch (flags & (KEEPS_LIMITS | SETS_LIMITS)) {
-                case 0 -> (flags & ASKS_FOR_TIMES) == 0 ? Intent.UNSAID : Intent.ASKS_FOR_TIMES;
+                case 0 -> (flags & ASKS_FOR_TIMES) != 0 ? Intent.ASKS_FOR_TIMES : (flags & ASKS_FOR_GONE_IDS) != 0 ? Intent.ASKS_FOR_GONE_IDS : Intent.UNSAID;
                 case KEEPS_LIMITS -> Intent.KEEPS_LIMITS;
                 case SETS_LIMITS -> Intent.SETS_LIMITS;
                 default -> Intent.SURVEYS;

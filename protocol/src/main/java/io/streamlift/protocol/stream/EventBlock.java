@@ -362,11 +362,16 @@ public final class EventBlock {
         return timed(new Event(new UUID(0, 0), "$expired", new byte[0], new byte[0], false), 1);
     }
 
-    /** A copy of this single event that belongs to the same append as whatever follows it. */
-    public EventBlock continued() {
-        EventBlock copy = new EventBlock(bytes.clone(), count);
-        Bytes.putInt(copy.bytes, SHAPE, Bytes.getInt(bytes, SHAPE) | CONTINUED_FLAG);
-        return copy;
+    /** A stand-in for each event, which has nothing of it but its id. They belong to the same append as whatever follows them. */
+    public EventBlock toStandIns() {
+        byte[] one = expiredStandIn().bytes;
+        Bytes.putInt(one, SHAPE, Bytes.getInt(one, SHAPE) | CONTINUED_FLAG);
+        byte[] all = new byte[count * one.length];
+        for (int offset = 0, at = 0; offset < bytes.length; offset = after(offset), at += one.length) {
+            System.arraycopy(one, 0, all, at, one.length);
+            System.arraycopy(bytes, offset, all, at, TIME);
+        }
+        return new EventBlock(all, count);
     }
 
     public boolean isExpiredStandIn(int offset) {

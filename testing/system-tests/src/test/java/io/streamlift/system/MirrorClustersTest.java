@@ -1,5 +1,6 @@
 package io.streamlift.system;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.AppendResult;
@@ -174,8 +175,16 @@ class MirrorClustersTest {
 
     /** The clusters must be equal as soon as the lags say so. */
     private static void awaitEqual(TestCluster source, TestCluster standby, String prefix) throws InterruptedException {
-        TestCluster.eventually(
-                "the mirror has started", () -> standby.cli("mirror status").exitCode() == 0);
+        AtomicReference<String> status = new AtomicReference<>();
+        try {
+            TestCluster.eventually("the mirror follows", () -> {
+                var result = standby.cli("mirror status");
+                status.set(result.out());
+                return result.exitCode() == 0;
+            });
+        } catch (AssertionError e) {
+            throw new AssertionError(status.get(), e);
+        }
         MirrorInThisProcess.awaitCurrent(standby);
         assertThat(namesOn(standby, prefix)).isEqualTo(namesOn(source, prefix));
         assertThat(withoutFactors(StreamContents.under(standby, prefix)))

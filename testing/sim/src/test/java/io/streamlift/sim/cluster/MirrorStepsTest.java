@@ -86,6 +86,30 @@ class MirrorStepsTest {
     }
 
     @Test
+    void aPromotedStreamKnowsTheIdsThatTheMirrorMissedAndTakesNewOnesAtOnce() {
+        SimStream stream = add("busy");
+        stream.appendAndAwaitAck("first");
+        limit(stream, 0, 1);
+        follow();
+        List<EventBlock> sent = IntStream.range(0, 600)
+                .mapToObj(i -> EventBlock.of(List.of(event("e" + i))))
+                .toList();
+        sent.forEach(events -> append(clusters.source, stream.name(), Request.ANY_POSITION, events));
+        clusters.awaitCaughtUp();
+
+        promote();
+
+        for (int i = 0; i < sent.size(); i += 7) {
+            assertThat(append(clusters.standby, stream.name(), Request.ANY_POSITION, sent.get(i)))
+                    .isInstanceOfSatisfying(
+                            Response.Appended.class,
+                            retried -> assertThat(retried.nextPosition()).isLessThanOrEqualTo(601));
+        }
+        assertThat(append(clusters.standby, stream.name(), Request.ANY_POSITION))
+                .isInstanceOf(Response.Appended.class);
+    }
+
+    @Test
     void eventsExpireOnTheStandbyOnlyOnceTheMirrorHasSeenThatTheirLimitStillHolds() {
         SimStream lifted = add("lifted");
         SimStream limited = add("limited");
@@ -220,7 +244,10 @@ class MirrorStepsTest {
     }
 
     private static Response append(SimulatedCluster cluster, StreamName name, long expected) {
-        EventBlock events = EventBlock.of(List.of(event("own")));
+        return append(cluster, name, expected, EventBlock.of(List.of(event("own"))));
+    }
+
+    private static Response append(SimulatedCluster cluster, StreamName name, long expected, EventBlock events) {
         return cluster.await(TwoClusters.call(cluster, (core, to) -> core.append(name, expected, events, 9_000, to)));
     }
 

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import io.streamlift.protocol.stream.StoredEvent;
 import static io.streamlift.sim.cluster.TwoClusters.retain;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
@@ -60,6 +61,60 @@ class MirrorTest {
                 .isTrue();
         assertThat(clusters.isToldLost(stream.name(), new Checkpoint(2, epoch, null)))
                 .isTrue();
+    }
+
+    @Test
+    void aDivergedStreamTakesTheErasuresOfTheCommonPartAndNoOthers() {
+        TwoClusters clusters = new TwoClusters(17, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("d");
+        var _ = clusters.newProcess().mirror("");
+        Runnable recover = appendTwoAndPrepareToLoseTheSecond(clusters, stream);
+        clusters.awaitCaughtUp();
+        recover.run();
+        stream.appendAndAwaitAck("other");
+        clusters.awaitCaughtUp();
+
+        clusters.source.await(stream.erase(0, 1));
+        clusters.awaitCaughtUp();
+        clusters.awaitCaughtUp();
+
+        assertThat(clusters.standby.await(TwoClusters.read(clusters.standby, stream.name())).orElseThrow())
+                .map(StoredEvent::kind)
+                .containsExactly(StoredEvent.Kind.ERASED, StoredEvent.Kind.ORDINARY, StoredEvent.Kind.ERASURE);
+        assertThat(clusters.report().count(true)).isOne();
+    }
+
+    @Test
+    void aTailThatIsAheadOfAStandbyWaitsForTheMirror() {
+        TwoClusters clusters = new TwoClusters(18, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        clusters.awaitCaughtUp();
+        mirror.pause();
+        stream.appendAndAwaitAck("second", "third");
+
+        clusters.world.after(ofSeconds(3), mirror::resume);
+
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 0, null))).isFalse();
+    }
+
+    @Test
+    void aFullStandbyStillTakesDeletionsAndCanBePromoted() {
+        TwoClusters clusters = new TwoClusters(19, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        clusters.standby.nodes().forEach(node -> node.disk().fill());
+        clusters.world.runFor(ofSeconds(20));
+
+        retain(clusters.source, stream.name(), new RetentionChange(Request.END, null, true));
+        clusters.world.runFor(ofSeconds(10));
+
+        assertThat(clusters.standby.stream(stream.name()).record().retention().deleted()).isTrue();
+        promote(clusters);
     }
 
     @Test
