@@ -191,7 +191,9 @@ final class Cluster {
                     answer -> to.accept(
                             answer instanceof Response.Failure && core.isClusterReplaced()
                                     ? new Response.Failure(
-                                            0, ErrorCode.DENIED, "another cluster has its addresses. Run the mirror again")
+                                            0,
+                                            ErrorCode.DENIED,
+                                            "another cluster has its addresses. Run the mirror again")
                                     : answer));
             core.setPatient(false);
         };

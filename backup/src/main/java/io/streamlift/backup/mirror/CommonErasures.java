@@ -97,8 +97,7 @@ final class CommonErasures {
 
     /** Where the source no longer shows the event, only its recovery's cut tells. */
     private static boolean isCommon(StoredEvent own, Optional<StoredEvent> theirs, ForcedRecovery recovery) {
-        return theirs.map(event -> event.event().id().equals(own.event().id()))
-                .orElse(own.position() < recovery.cut());
+        return theirs.map(event -> event.event().id().equals(own.event().id())).orElse(own.position() < recovery.cut());
     }
 
     private CompletableFuture<Optional<StoredEvent>> eventAt(Cluster cluster, long position) {
@@ -113,7 +112,11 @@ final class CommonErasures {
         long wallMillis = pair.context.wallMillis();
         EventBlock erasure = EventBlock.erasing(Erasure.of(
                 new UUID(random.nextLong(), random.nextLong()),
-                positions.stream().mapToLong(Long::longValue).distinct().sorted().toArray()));
+                positions.stream()
+                        .mapToLong(Long::longValue)
+                        .distinct()
+                        .sorted()
+                        .toArray()));
         erasure.stamp(wallMillis, 0);
         return pair.copy.store(pair.standby(), erasure, new ImportedBirths(0, List.of(wallMillis)), wallMillis);
     }

@@ -79,7 +79,8 @@ final class Divergence {
         if (retention.hasOwnMetadata()) {
             throw MirrorException.diverged("the standby has been given metadata, and the source has none");
         }
-        // Somebody may have truncated it. Below the fifth version, events may also have expired under a limit that was lifted.
+        // Somebody may have truncated it. Below the fifth version, events may also have expired under a limit that was
+        // lifted.
         long first = copy.retention().firstPosition();
         if (first <= state.firstPosition()) {
             return completedFuture(true);

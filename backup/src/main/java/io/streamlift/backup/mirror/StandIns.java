@@ -27,9 +27,8 @@ record StandIns(EventBlock events, boolean haveIds) {
 
     static CompletableFuture<StandIns> fetch(Cluster source, StreamName stream, long from, long toExclusive) {
         return fetch(source, stream, from, toExclusive, new ArrayList<>(), MAX_PAGES)
-                .thenApply(blocks -> blocks.isEmpty()
-                        ? blank(toExclusive - from)
-                        : new StandIns(EventBlock.concat(blocks), true));
+                .thenApply(blocks ->
+                        blocks.isEmpty() ? blank(toExclusive - from) : new StandIns(EventBlock.concat(blocks), true));
     }
 
     /** Empty if they cannot all be had. */

@@ -1,7 +1,7 @@
 package io.streamlift.backup.mirror;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static io.streamlift.backup.mirror.StreamPair.then;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.backup.PageCursor;
 import io.streamlift.backup.mirror.Link.Pace;
@@ -284,18 +284,23 @@ final class StreamMirror {
                 () -> standInsFor(step, state)
                         .thenCompose(standIns -> then(
                                 remember(step, standIns, state, dropsOld),
-                                () -> step.leavesGap() ? fillGap(step, page, state) : store(step, standIns, page, state))));
+                                () -> step.leavesGap()
+                                        ? fillGap(step, page, state)
+                                        : store(step, standIns, page, state))));
     }
 
     private CompletableFuture<StandIns> standInsFor(Step step, Response.Surveyed state) {
         long count = step.restarts() ? step.gap() : 0;
-        return count > 0 && !state.goneIds().isEmpty() && context.sourceVersion().isFifth()
+        return count > 0
+                        && !state.goneIds().isEmpty()
+                        && context.sourceVersion().isFifth()
                 ? StandIns.fetch(source(), name, copy.end(), step.position())
                 : completedFuture(StandIns.blank(count));
     }
 
     /** Brings the standby's restore up to what the step needs. */
-    private CompletableFuture<Boolean> remember(Step step, StandIns standIns, Response.Surveyed state, boolean dropsOld) {
+    private CompletableFuture<Boolean> remember(
+            Step step, StandIns standIns, Response.Surveyed state, boolean dropsOld) {
         ForcedRecovery own = copy.record().recovery();
         boolean missesIds = step.gap() > 0 && !standIns.haveIds() && !covers(own.goneIds(), state.goneIds());
         GoneIds gone = missesIds ? goneIdsOf(state) : own.goneIds();
@@ -318,7 +323,8 @@ final class StreamMirror {
                 copy.storeStandIns(standby(), step.position(), context.wallMillis()), () -> follow(page, state, false));
     }
 
-    private CompletableFuture<Boolean> store(Step step, StandIns standIns, Response.Page page, Response.Surveyed state) {
+    private CompletableFuture<Boolean> store(
+            Step step, StandIns standIns, Response.Page page, Response.Surveyed state) {
         EventBlock events = step.events();
         if (page.events().sizeBytes() > Limits.PAGE_BYTES / 2 && step.position() + events.count() < goalEnd) {
             pair.pace = pair.pace.atLeast(Pace.NETWORK);
@@ -336,7 +342,10 @@ final class StreamMirror {
             readsLarge = false;
             return then(
                     copy.settleSkip(standby()),
-                    () -> then(retention.retain(truncationFor(state), state.record().retention()), () -> finish(state)));
+                    () -> then(
+                            retention.retain(
+                                    truncationFor(state), state.record().retention()),
+                            () -> finish(state)));
         });
     }
 

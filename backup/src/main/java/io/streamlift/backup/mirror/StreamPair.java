@@ -32,7 +32,8 @@ final class StreamPair {
     }
 
     /** If the change was not made, the round ends, and the next looks at the standby anew. */
-    static CompletableFuture<Boolean> then(CompletableFuture<Boolean> change, Supplier<CompletableFuture<Boolean>> rest) {
+    static CompletableFuture<Boolean> then(
+            CompletableFuture<Boolean> change, Supplier<CompletableFuture<Boolean>> rest) {
         return change.thenCompose(isMade -> isMade ? rest.get() : completedFuture(false));
     }
 }

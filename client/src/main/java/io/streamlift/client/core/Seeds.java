@@ -1,14 +1,14 @@
 package io.streamlift.client.core;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.wire.Hello;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 

@@ -339,7 +339,10 @@ final class RequestCodec {
             boolean exclusive = kind == RETAIN_WITH_METADATA ? in.bool() : kind == RETAIN_EXCLUSIVE;
             StreamMetadata metadata = kind == RETAIN_WITH_METADATA ? StreamMetadata.read(in) : null;
             Intent intent = switch (flags & (KEEPS_LIMITS | SETS_LIMITS)) {
-                case 0 -> (flags & ASKS_FOR_TIMES) != 0 ? Intent.ASKS_FOR_TIMES : (flags & ASKS_FOR_GONE_IDS) != 0 ? Intent.ASKS_FOR_GONE_IDS : Intent.UNSAID;
+                case 0 ->
+                    (flags & ASKS_FOR_TIMES) != 0
+                            ? Intent.ASKS_FOR_TIMES
+                            : (flags & ASKS_FOR_GONE_IDS) != 0 ? Intent.ASKS_FOR_GONE_IDS : Intent.UNSAID;
                 case KEEPS_LIMITS -> Intent.KEEPS_LIMITS;
                 case SETS_LIMITS -> Intent.SETS_LIMITS;
                 default -> Intent.SURVEYS;

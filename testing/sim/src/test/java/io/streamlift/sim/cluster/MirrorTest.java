@@ -1,6 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import io.streamlift.protocol.stream.StoredEvent;
 import static io.streamlift.sim.cluster.TwoClusters.retain;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
@@ -15,14 +14,17 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Wire;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +80,9 @@ class MirrorTest {
         clusters.awaitCaughtUp();
         clusters.awaitCaughtUp();
 
-        assertThat(clusters.standby.await(TwoClusters.read(clusters.standby, stream.name())).orElseThrow())
+        assertThat(clusters.standby
+                        .await(TwoClusters.read(clusters.standby, stream.name()))
+                        .orElseThrow())
                 .map(StoredEvent::kind)
                 .containsExactly(StoredEvent.Kind.ERASED, StoredEvent.Kind.ORDINARY, StoredEvent.Kind.ERASURE);
         assertThat(clusters.report().count(true)).isOne();
@@ -97,7 +101,8 @@ class MirrorTest {
 
         clusters.world.after(ofSeconds(3), mirror::resume);
 
-        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 0, null))).isFalse();
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 0, null)))
+                .isFalse();
     }
 
     @Test
@@ -107,13 +112,20 @@ class MirrorTest {
         stream.appendAndAwaitAck("first");
         var _ = clusters.newProcess().mirror("");
         clusters.awaitCaughtUp();
-        clusters.standby.nodes().forEach(node -> node.disk().fill());
+        SimStream reports = clusters.standby.stream(Standby.REPORTS);
+        for (SimNode node : clusters.standby.nodes()) {
+            for (long room = 256 << 20; reports.inspectOn(node.name()).takesAppends(); room = room * 19 / 20) {
+                node.disk().setCapacity(node.disk().usedBytes() + room);
+                clusters.world.runFor(Duration.ofMillis(200));
+            }
+        }
         clusters.world.runFor(ofSeconds(20));
 
         retain(clusters.source, stream.name(), new RetentionChange(Request.END, null, true));
         clusters.world.runFor(ofSeconds(10));
 
-        assertThat(clusters.standby.stream(stream.name()).record().retention().deleted()).isTrue();
+        assertThat(clusters.standby.stream(stream.name()).record().retention().deleted())
+                .isTrue();
         promote(clusters);
     }
 
