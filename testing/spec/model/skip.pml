@@ -16,7 +16,7 @@
 #define MAX_END 5
 #define MAX_EPOCH 8
 
-typedef Record { byte epoch; byte first; byte skip }
+typedef Record { byte epoch; byte first; byte skipTo }
 Record registry, leader;
 /* The log. The stand-ins lie below the position keptFrom. */
 byte end = 1, keptFrom;
@@ -24,21 +24,21 @@ byte end = 1, keptFrom;
 typedef Party { byte step; Record saw; byte end }
 Party party[2];
 
-#define shownFrom(r) ((end > r.skip && r.skip > r.first) -> r.skip : r.first)
-#define rests(p) (party[p].saw.first < party[p].saw.skip)
+#define shownFrom(r) ((end > r.skipTo && r.skipTo > r.first) -> r.skipTo : r.first)
+#define rests(p) (party[p].saw.first < party[p].saw.skipTo)
 #define isCurrent(p) (party[p].saw.epoch == registry.epoch && registry.epoch < MAX_EPOCH)
 
-inline copy(to, from) { to.epoch = from.epoch; to.first = from.first; to.skip = from.skip }
+inline copy(to, from) { to.epoch = from.epoch; to.first = from.first; to.skipTo = from.skipTo }
 inline look(p) { copy(party[p].saw, leader); party[p].end = end }
 inline check() { assert(shownFrom(leader) >= keptFrom && shownFrom(leader) < end) }
-inline note(p, position) { registry.epoch++; registry.skip = position; copy(party[p].saw, registry) }
+inline note(p, position) { registry.epoch++; registry.skipTo = position; copy(party[p].saw, registry) }
 
 #define acts(p) \
   :: d_step { party[p].step == 0 -> look(p); party[p].step = 1; printf("> %d looks\n", p) } \
   :: d_step { party[p].step == 1 && (!rests(p) || BREAK == NOTE_IS_DROPPED_UNFENCED) && isCurrent(p) -> \
        note(p, party[p].end + 1); party[p].step = 5; printf("> %d notes a skip\n", p) } \
   :: d_step { party[p].step == 1 && !rests(p) && isCurrent(p) -> note(p, 0); party[p].step = 0; printf("> %d drops the note\n", p) } \
-  :: d_step { party[p].step == 1 && party[p].saw.skip == party[p].end + 1 && BREAK == IMPORT_UNDER_ANOTHERS_NOTE -> party[p].step = 5 } \
+  :: d_step { party[p].step == 1 && party[p].saw.skipTo == party[p].end + 1 && BREAK == IMPORT_UNDER_ANOTHERS_NOTE -> party[p].step = 5 } \
   :: d_step { party[p].step == 1 && rests(p) && party[p].saw.epoch == leader.epoch -> \
        party[p].saw.first = shownFrom(leader); party[p].step = 2; printf("> the leader proposes a change for %d\n", p) } \
   :: d_step { party[p].step == 2 && isCurrent(p) -> \
