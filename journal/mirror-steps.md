@@ -19,6 +19,8 @@ The note (`StandbyNote`) is kept in a field that a standby's record did not use.
 
 A leader may learn of a new epoch late, so a note cannot simply be replaced: an import of the old epoch could still land, and its stand-ins would show. So only the mirror that wrote a note imports under it. Anybody else first makes an empty change of retention. That shuts out the import, and records the first position if it has landed.
 
+`skip.pml` checks that, and fails without any one of its three rules.
+
 A stream with a count of 1 needs no note, since the count hides all before the new event. It used to take about ten epochs a second.
 
 A truncation at exactly the standby's end uses a note with no stand-ins. Truncating first would empty the stream. Importing first would show a deleted history beside its successor.

@@ -39,6 +39,9 @@ final class FakeNode implements AutoCloseable {
 
     volatile String advertised = "";
 
+    /** The cluster that it greets new connections as. */
+    volatile UUID greetsAs = CLUSTER;
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final Supplier<Function<Request, List<Response>>> scripts;
@@ -80,7 +83,7 @@ final class FakeNode implements AutoCloseable {
         socket.setTcpNoDelay(true);
         DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         OutputStream out = socket.getOutputStream();
-        out.write(Frames.wrap(Hello.decode(readFrame(in)).answer(CLUSTER, 1).encode()));
+        out.write(Frames.wrap(Hello.decode(readFrame(in)).answer(greetsAs, 1).encode()));
         Function<Request, List<Response>> script = scripts.get();
         while (!socket.isClosed()) {
             List<Response> responses = new ArrayList<>();

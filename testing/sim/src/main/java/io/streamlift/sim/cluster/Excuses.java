@@ -182,7 +182,9 @@ final class Excuses {
         long idsFrom = copy.end(stream.name()) < firstKept ? firstKept : Math.min(firstKept, copy.floor(stream.name()));
         stream.history().forgiveLossFrom(committed);
         closeTailsPastLoss(stream);
-        stream.history().checkAgain(copy.ids(stream.name(), committed, Long.MAX_VALUE), skipsDamage ? idsFrom : 0);
+        // A scenario that checks its streams itself makes appends that no history has.
+        List<UUID> kept = cluster.checksRetentions() ? copy.ids(stream.name(), committed, Long.MAX_VALUE) : List.of();
+        stream.history().checkAgain(kept, skipsDamage ? idsFrom : 0);
     }
 
     /** Every replica has been shown whole, so a disk that was rolled back and admitted counts in full again. */

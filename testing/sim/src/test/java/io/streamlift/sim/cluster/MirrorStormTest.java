@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Streams change in every way while mirrors are killed, paused and cut off, their calls fail or come twice or late, and both clusters lose
- * nodes and move streams, and the standby's are recovered by force. The standby must show a prefix at all times, and all once it is healed. In a second storm it is promoted.
+ * nodes and move streams, which are also recovered by force. The standby must show a prefix at all times, and all once it is healed. In a second storm it is promoted.
  */
 class MirrorStormTest {
     static LongStream seeds() {
@@ -83,9 +83,17 @@ class MirrorStormTest {
                 loseDiskOfStandby();
                 storm(ofSeconds(8));
             }
+            boolean recoversSource = dice.chance(0.4);
+            if (recoversSource) {
+                recoverNodeOfSource();
+                storm(ofSeconds(5));
+            }
             writing = false;
             heal();
             clusters.eventually(() -> streams.stream().allMatch(MirroredStream::isIdle));
+            if (recoversSource) {
+                releaseWhatTheStandbyTakesForLost();
+            }
             runFor(TwoClusters.LONGEST_DELAY);
             clusters.awaitCaughtUp();
             assertThat(clusters.report().problems()).isEmpty();
@@ -146,6 +154,42 @@ class MirrorStormTest {
             clusters.loseStandbyNodes(lost::equals);
             lost.wipeDisk();
             lost.start();
+        }
+
+        /** A node is retired by force under load, and its streams are salvaged whole from its disk. */
+        private void recoverNodeOfSource() {
+            heal();
+            SimulatedCluster source = clusters.source;
+            clusters.eventually(() -> source.streams().stream().noneMatch(SimStream::isMoving));
+            SimNode lost = dice.pick(source.nodes());
+            lost.stop();
+            clusters.world.runFor(ofSeconds(8));
+            lost.retireKeepingDisk();
+            lost.start();
+            clusters.eventually(lost::isServing);
+            for (SimStream stream : List.copyOf(source.streams())) {
+                if (stream.needsRecovery()) {
+                    OldDisk.Copy copy = lost.oldDisks().getLast().copyOf(stream, 1 << 20);
+                    stream.recover(stream.planRecovery(copy == null ? List.of() : List.of(copy)), lost);
+                    stream.confirmReset();
+                }
+            }
+        }
+
+        /** A truncation that a mirror first sees with a recovery counts as a loss, until the source deletes a later event. */
+        private void releaseWhatTheStandbyTakesForLost() {
+            clusters.awaitCaughtUp();
+            for (MirrorReport.Problem problem : clusters.report().problems()) {
+                assertThat(problem.reason()).contains("recovery has given up");
+                MirroredStream stream = streams.stream()
+                        .filter(each -> each.name.equals(problem.stream()))
+                        .findFirst()
+                        .orElseThrow();
+                stream.append(1, 1);
+                clusters.eventually(stream::isIdle);
+                stream.truncateAll();
+                clusters.eventually(stream::isIdle);
+            }
         }
 
         /** Some mirror sleeps through it, and an attempt may be killed at any step. */

@@ -1,5 +1,6 @@
 package io.streamlift.sim.cluster;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.Checkpoint;
@@ -107,6 +108,10 @@ final class MirroredStream {
         mayBeGoneBelow = Math.max(mayBeGoneBelow, before);
         emptiedAt = before == events.size() ? before : emptiedAt;
         retain(new RetentionChange(before, null, false), () -> {});
+    }
+
+    void truncateAll() {
+        truncate(events.size());
     }
 
     void deleteForGood() {
@@ -279,7 +284,7 @@ final class MirroredStream {
         clusters.source
                 .client()
                 .execute(() -> call.accept(core, answer -> {
-                    if (TwoClusters.is(ErrorCode.REFUSED, answer) || TwoClusters.is(ErrorCode.UNKNOWN, answer)) {
+                    if (Stream.of(ErrorCode.REFUSED, ErrorCode.UNKNOWN, ErrorCode.LOST).anyMatch(code -> TwoClusters.is(code, answer))) {
                         clusters.world.after(Duration.ofMillis(100), () -> repeat(call, done));
                     } else {
                         busy = false;
