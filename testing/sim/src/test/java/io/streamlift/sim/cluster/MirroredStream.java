@@ -1,6 +1,5 @@
 package io.streamlift.sim.cluster;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.client.Checkpoint;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The only writer of one stream of the source. It repeats each change until that is answered, and so knows all that the stream has ever had,
@@ -284,7 +284,8 @@ final class MirroredStream {
         clusters.source
                 .client()
                 .execute(() -> call.accept(core, answer -> {
-                    if (Stream.of(ErrorCode.REFUSED, ErrorCode.UNKNOWN, ErrorCode.LOST).anyMatch(code -> TwoClusters.is(code, answer))) {
+                    if (Stream.of(ErrorCode.REFUSED, ErrorCode.UNKNOWN, ErrorCode.LOST)
+                            .anyMatch(code -> TwoClusters.is(code, answer))) {
                         clusters.world.after(Duration.ofMillis(100), () -> repeat(call, done));
                     } else {
                         busy = false;
