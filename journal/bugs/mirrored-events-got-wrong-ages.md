@@ -8,4 +8,6 @@
 
 **Fix.** `SourceAges` always sends births, made from the ages that the source's leader measured. The standby's leader subtracts them from the same clock.
 
+Restores and imports still go by the earlier of the command's clock and the leader's. A third clock, the registry's, would outvote one slow machine. But it would also let one fast machine that runs both the registry and the command expire events early, and the leader cannot tell those cases apart.
+
 **Test.** `MirrorStepsTest`: `oneEventFromTheFutureKeepsNoLaterPageYoung` and `agesArriveWhateverTheMirrorsClockSays`.

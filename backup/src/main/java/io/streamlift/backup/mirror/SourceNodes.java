@@ -61,20 +61,22 @@ final class SourceNodes {
         long askedMillis = context.nowMillis();
         List<CompletableFuture<Answer>> answers = known.nodes().stream()
                 .filter(node -> !known.isRetired(node.id()))
-                .map(this::ask)
+                .map(node -> ask(node, known.version()))
                 .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> judge(
                         known, answers.stream().map(CompletableFuture::join).toList(), askedMillis));
     }
 
-    private CompletableFuture<Answer> ask(NodeInfo node) {
+    private CompletableFuture<Answer> ask(NodeInfo node, long viewVersion) {
         boolean canTell = canTell();
         boolean audit = toAudit.contains(node.id());
         return context.source()
                 .askNode(
                         node.id(),
-                        id -> canTell ? new Request.AskFeedLag(id, context.feed(), audit) : new Request.Ping(id))
+                        id -> canTell
+                                ? new Request.AskFeedLag(id, context.feed(), audit)
+                                : new Request.FetchView(id, viewVersion))
                 .thenApply(response -> new Answer(node, response, context.nowMillis()));
     }
 
@@ -141,7 +143,8 @@ final class SourceNodes {
     private static long viewVersionOf(Answer answer) {
         return switch (answer.response) {
             case Response.FeedLag lag -> lag.viewVersion();
-            case Response.Pong pong -> pong.viewVersion();
+            case Response.View whole -> whole.view().version();
+            case Response.ViewChanged changed -> changed.change().version();
             default -> -1;
         };
     }

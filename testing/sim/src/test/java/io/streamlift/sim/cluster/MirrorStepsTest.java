@@ -10,6 +10,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.RetentionChange.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
@@ -107,6 +108,32 @@ class MirrorStepsTest {
         }
         assertThat(append(clusters.standby, stream.name(), Request.ANY_POSITION))
                 .isInstanceOf(Response.Appended.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aSkipThatOnlyItsNoteHoldsOutlastsARecoveryAndAPromotion(boolean recovers) {
+        clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        SimStream stream = add("skipped");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess mirror = follow();
+        mirror.pause();
+        stream.appendAndAwaitAck("gone", "gone too", "kept");
+        stream.retainAndAwait(new RetentionChange(3, null, false));
+        List<Runnable> held = mirror.holdChangesOfRetention();
+        mirror.resume();
+        clusters.standby.runUntil(() -> !held.isEmpty());
+        clusters.world.runFor(ofSeconds(1));
+        mirror.kill();
+        assertThat(clusters.standby.stream(stream.name()).record().retention().firstPosition())
+                .isZero();
+
+        if (recovers) {
+            clusters.loseStandbyNodes(node -> !node.name().equals("x"));
+        }
+        promote();
+
+        assertThat(shown(stream)).map(StoredEvent::position).containsExactly(3L);
     }
 
     @Test

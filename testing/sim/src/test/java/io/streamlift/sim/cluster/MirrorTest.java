@@ -12,6 +12,7 @@ import io.streamlift.feed.core.LeaseEvent;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.Standby;
@@ -401,6 +402,36 @@ class MirrorTest {
 
         assertThat(TwoClusters.contentsOf(clusters.standby, stream.name))
                 .containsExactly("true " + Retention.EVERYTHING.from(10_001) + " to 10001", "no metadata");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMirrorGoesOnWhileItsClustersAreFinalizedInEitherOrder(boolean sourceFirst) {
+        TwoClusters clusters = new TwoClusters(20, ofHours(1), ClusterVersion.FOURTH);
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        retain(clusters.source, stream.name(), new RetentionChange(0, new RetentionChange.Limits(3_600_000, 2), false));
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        Runnable overtake = () -> {
+            clusters.awaitCaughtUp();
+            mirror.pause();
+            stream.appendAndAwaitAck("a", "b", "c", "d");
+            mirror.resume();
+            clusters.awaitCaughtUp();
+            requireEqual(clusters, stream.name());
+        };
+        overtake.run();
+        assertThat(clusters.report().evidence().asksNodes()).isFalse();
+
+        List<SimulatedCluster> both = List.of(clusters.source, clusters.standby);
+        for (SimulatedCluster cluster : sourceFirst ? both : both.reversed()) {
+            cluster.registry().finalizeVersion();
+            overtake.run();
+        }
+
+        assertThat(clusters.report().evidence().asksNodes()).isTrue();
+        promote(clusters);
     }
 
     @Test

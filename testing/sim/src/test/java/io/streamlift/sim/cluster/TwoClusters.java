@@ -10,6 +10,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.mirror.StoredReport;
@@ -51,10 +52,15 @@ final class TwoClusters {
     private int processes;
 
     TwoClusters(long seed, Duration feedKeeps) {
+        this(seed, feedKeeps, ClusterVersion.CURRENT);
+    }
+
+    /** Both clusters begin at that version. */
+    TwoClusters(long seed, Duration feedKeeps, int version) {
         world = new World(seed, Boolean.getBoolean("sim.trace") ? new Trace(System.out::println, null) : Trace.OFF);
         clock = new Clock(world, world.forkDice());
-        source = start("a", "b", "c", "d");
-        standby = start("x", "y", "z");
+        source = start(version, "a", "b", "c", "d");
+        standby = start(version, "x", "y", "z");
         feed = enableFeed(feedKeeps);
     }
 
@@ -201,9 +207,12 @@ final class TwoClusters {
                 .toString();
     }
 
-    private SimulatedCluster start(String... names) {
+    private SimulatedCluster start(int version, String... names) {
         SimulatedCluster cluster = new SimulatedCluster(world);
         cluster.trustRetentions();
+        if (version != ClusterVersion.CURRENT) {
+            cluster.registry().foundAtVersion(version);
+        }
         for (String name : names) {
             cluster.addNode(name, Hardware.ordinary("zone", 1));
         }
