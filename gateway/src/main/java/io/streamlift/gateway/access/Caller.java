@@ -236,6 +236,7 @@ public final class Caller {
                     AdminRequest.Drain _,
                     AdminRequest.Undrain _,
                     AdminRequest.Rebalance _,
+                    AdminRequest.GetChosenSettings _,
                     AdminRequest.SetDefaultFactor _,
                     AdminRequest.SetGracePeriod _ -> requireClusterOperator();
             default -> requireClusterAdmin();

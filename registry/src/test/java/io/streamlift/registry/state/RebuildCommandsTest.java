@@ -225,8 +225,10 @@ class RebuildCommandsTest {
                 List.of(),
                 List.of(),
                 NodeList.EMPTY,
-                false);
-        return new Listing<>("n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false, false)));
+                false,
+                List.of());
+        return new Listing<>(
+                "n" + node, head, List.of(new Inventory.Entry(STREAM, record, true, false, false, false, 0)));
     }
 
     private static NodeRequest.Boot boot(int node, long position) {

@@ -3,6 +3,7 @@ package io.streamlift.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.NodeCalls;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.gateway.access.Turns;
 import io.streamlift.gateway.sharing.TailStart;
@@ -43,7 +44,11 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
         StreamliftClient eraser = request.requester().forAppend(client, DEADLINE);
         return request.requester()
                 .auditor()
-                .erase(caller, stream, positions, () -> eraser.erase(stream, positions))
+                .erase(
+                        caller,
+                        stream,
+                        positions,
+                        () -> NodeCalls.erase(eraser, stream, positions, request.header("idempotency-key")))
                 .thenApply(position -> Reply.json(out -> out.writeNumberProperty("position", position)));
     }
 
