@@ -13,16 +13,20 @@ import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.mirror.MirrorReport;
+import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.world.Wire;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -62,6 +66,70 @@ class MirrorTest {
                 .isTrue();
         assertThat(clusters.isToldLost(stream.name(), new Checkpoint(2, epoch, null)))
                 .isTrue();
+    }
+
+    @Test
+    void aDivergedStreamTakesTheErasuresOfTheCommonPartAndNoOthers() {
+        TwoClusters clusters = new TwoClusters(17, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("d");
+        var _ = clusters.newProcess().mirror("");
+        Runnable recover = appendTwoAndPrepareToLoseTheSecond(clusters, stream);
+        clusters.awaitCaughtUp();
+        recover.run();
+        stream.appendAndAwaitAck("other");
+        clusters.awaitCaughtUp();
+
+        clusters.source.await(stream.erase(0, 1));
+        clusters.awaitCaughtUp();
+        clusters.awaitCaughtUp();
+
+        assertThat(clusters.standby
+                        .await(TwoClusters.read(clusters.standby, stream.name()))
+                        .orElseThrow())
+                .map(StoredEvent::kind)
+                .containsExactly(StoredEvent.Kind.ERASED, StoredEvent.Kind.ORDINARY, StoredEvent.Kind.ERASURE);
+        assertThat(clusters.report().count(true)).isOne();
+    }
+
+    @Test
+    void aTailThatIsAheadOfAStandbyWaitsForTheMirror() {
+        TwoClusters clusters = new TwoClusters(18, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        clusters.awaitCaughtUp();
+        mirror.pause();
+        stream.appendAndAwaitAck("second", "third");
+
+        clusters.world.after(ofSeconds(3), mirror::resume);
+
+        assertThat(clusters.isToldLost(stream.name(), new Checkpoint(3, 0, null)))
+                .isFalse();
+    }
+
+    @Test
+    void aFullStandbyStillTakesDeletionsAndCanBePromoted() {
+        TwoClusters clusters = new TwoClusters(19, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        SimStream reports = clusters.standby.stream(Standby.REPORTS);
+        for (SimNode node : clusters.standby.nodes()) {
+            for (long room = 256 << 20; reports.inspectOn(node.name()).takesAppends(); room = room * 19 / 20) {
+                node.disk().setCapacity(node.disk().usedBytes() + room);
+                clusters.world.runFor(Duration.ofMillis(200));
+            }
+        }
+        clusters.world.runFor(ofSeconds(20));
+
+        retain(clusters.source, stream.name(), new RetentionChange(Request.END, null, true));
+        clusters.world.runFor(ofSeconds(10));
+
+        assertThat(clusters.standby.stream(stream.name()).record().retention().deleted())
+                .isTrue();
+        promote(clusters);
     }
 
     @Test
@@ -359,6 +427,36 @@ class MirrorTest {
 
         assertThat(TwoClusters.contentsOf(clusters.standby, stream.name))
                 .containsExactly("true " + Retention.EVERYTHING.from(10_001) + " to 10001", "no metadata");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMirrorGoesOnWhileItsClustersAreFinalizedInEitherOrder(boolean sourceFirst) {
+        TwoClusters clusters = new TwoClusters(20, ofHours(1), ClusterVersion.FOURTH);
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("first");
+        retain(clusters.source, stream.name(), new RetentionChange(0, new RetentionChange.Limits(3_600_000, 2), false));
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        Runnable overtake = () -> {
+            clusters.awaitCaughtUp();
+            mirror.pause();
+            stream.appendAndAwaitAck("a", "b", "c", "d");
+            mirror.resume();
+            clusters.awaitCaughtUp();
+            requireEqual(clusters, stream.name());
+        };
+        overtake.run();
+        assertThat(clusters.report().evidence().asksNodes()).isFalse();
+
+        List<SimulatedCluster> both = List.of(clusters.source, clusters.standby);
+        for (SimulatedCluster cluster : sourceFirst ? both : both.reversed()) {
+            cluster.registry().finalizeVersion();
+            overtake.run();
+        }
+
+        assertThat(clusters.report().evidence().asksNodes()).isTrue();
+        promote(clusters);
     }
 
     @Test
