@@ -5,6 +5,7 @@ import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterVersions;
@@ -39,9 +40,10 @@ final class FinalizeCommand implements Callable<Integer> {
         try (Session session = target.connect()) {
             ClusterVersions versions = session.ask(new AdminRequest.GetVersions(), RegistryReply.Versions.class)
                     .versions();
-            RegistryReply.Done done =
-                    session.ask(new AdminRequest.FinalizeVersion(versions.newest()), RegistryReply.Done.class);
-            List<NodeInfo> behind = awaitNodes(session.client(), versions.newest());
+            // If no server has this command's release, the upgrade has not happened, and the registry must say so.
+            int version = Math.max(ClusterVersion.CURRENT, versions.newest());
+            RegistryReply.Done done = session.ask(new AdminRequest.FinalizeVersion(version), RegistryReply.Done.class);
+            List<NodeInfo> behind = awaitNodes(session.client(), version);
             output.print(done, done.message());
             if (!behind.isEmpty()) {
                 output.warn(

@@ -89,6 +89,12 @@ class RollingUpgradeTest {
     }
 
     @Test
+    @Order(0)
+    void itIsNotFinalizedBeforeAnyServerIsUpgraded() {
+        cluster.cli("cluster finalize").failedSaying("not been reported by ");
+    }
+
+    @Test
     @Order(1)
     void itRollsForwardAndIsNotFinalizedWhileANodeIsOlder() throws Exception {
         roll(allBut(node), NEWER);
