@@ -60,3 +60,15 @@ No promise names this time. The election after a vouch never used the timer.
 
 Ratis's own timeouts cannot win it back. Its timer takes from the shortest timeout to twice the longest. The longest is also how long a leader may go without a majority's answers, so a lower one would give slow members more elections.
 Calling Ratis's own check more often, under its lock, would be as safe as its timer. That needs three more private members of Ratis, and we did not try it.
+
+## The seeded test
+
+`RegistryFaultsTest` runs three real members under late batches, pauses, cuts, kills, stops, empty directories and full disks.
+
+| build | run | result |
+|---|---|---|
+| With the timer | Late batches, seed 3 | The registry stayed down at the twelfth. One pass has only one, so the short form would seldom find that bug, and `ReplicatedRegistryTest` has to. |
+| Without | 50 late batches and links, seed 13 | Passed. |
+| Without | 54 faults of all kinds, seed 11, on overloaded cores | Passed, with 7,921 creations, 2,639 deletions and 790 revocations. A majority served within 2.9 s of each fault of the leader. |
+
+The first run of seed 11 lost a paused member, which stopped cleanly and without a line. The shell that had started the test ended in that second. A trial with two idle programs showed that the paused one then gets SIGHUP, and the other does not.
