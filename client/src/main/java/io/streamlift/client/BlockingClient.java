@@ -62,20 +62,20 @@ public final class BlockingClient {
     /** Returns once the subscription is open, so that no later append can be missed by one that starts at the end. */
     public EventCursor subscribe(String stream, long from) {
         requireThreadThatMayWait();
-        return new EventCursor(listener -> client.subscribe(stream, from, listener), null);
+        return new EventCursor(listener -> client.subscribe(stream, from, listener));
     }
 
     /** The same, from the {@link #positionAt} that time. */
     public EventCursor subscribe(String stream, Instant time) {
         Place place = await(client.placeAt(stream, time));
         return new EventCursor(
-                listener -> client.resume(stream, place.position(), place.recoveryEpoch(), true, listener), null);
+                listener -> client.resume(stream, place.position(), place.recoveryEpoch(), true, listener));
     }
 
     /** The same, from a stored checkpoint. Throws {@link StreamliftException} as lost if the stream has another history by now. */
     public EventCursor resume(String stream, Checkpoint from) {
         requireThreadThatMayWait();
-        return new EventCursor(listener -> client.resume(stream, from, true, listener), from);
+        return new EventCursor(listener -> client.resume(stream, from, true, listener));
     }
 
     /** Every stream that {@link StreamliftClient#list} finds. Pages are fetched as they are needed. */

@@ -18,17 +18,20 @@ import org.jspecify.annotations.Nullable;
  * since, or there is no last event, the epoch decides.
  *
  * @param nextPosition that of the first event which the subscriber has yet to handle
- * @param recoveryEpoch that of the stream's last recovery at the time, 1 if it had had none, or 0 if that is not known
- * @param lastEvent the event just before {@code nextPosition}, if the subscriber was given it
+ * @param recoveryEpoch that of the stream's last recovery at the time, 1 if it had had none, 0 if that is not known, or -1 if the
+ *     stream had yet to reach the position
+ * @param lastEvent the event just before {@code nextPosition}, if that is known. It is {@link LastEvent#DELETED} if that had gone
  */
 public record Checkpoint(
         long nextPosition, int recoveryEpoch, @Nullable LastEvent lastEvent) {
     private static final Pattern TEXT = Pattern.compile("([-+]?[0-9]+)(?:@0*([1-9][0-9]*))?(?:~([-_0-9A-Za-z]{32}))?");
     private static final int EVENT_BYTES = 3 * Long.BYTES;
+    private static final int AWAITED = -1;
+    private static final String AWAITED_SIGN = "+";
 
     public Checkpoint {
         if (nextPosition < (lastEvent == null ? 0 : 1)
-                || recoveryEpoch < 0
+                || recoveryEpoch < (lastEvent == null && nextPosition > 0 ? AWAITED : 0)
                 || recoveryEpoch == Request.Subscribe.UNCHECKED) {
             throw new IllegalArgumentException("a checkpoint's position or epoch is out of range");
         }
@@ -37,6 +40,15 @@ public record Checkpoint(
     /** For an event that a read has returned. One that a subscription has delivered takes {@link EventBatch#checkpointAfter}. */
     public static Checkpoint after(StoredEvent event) {
         return after(event, 0);
+    }
+
+    /** Of a subscriber that waits for a position beyond the stream's end. A shorter stream has lost nothing that it had. */
+    public static Checkpoint awaiting(long position) {
+        return new Checkpoint(position, AWAITED, null);
+    }
+
+    public boolean isAwaited() {
+        return recoveryEpoch == AWAITED;
     }
 
     static Checkpoint after(StoredEvent event, int recoveryEpoch) {
@@ -54,6 +66,9 @@ public record Checkpoint(
             throw new IllegalArgumentException(
                     "a checkpoint is a position, which @EPOCH and ~EVENT may follow, just as it was given");
         }
+        if (parts.group().equals(parts.group(1)) && parts.group().startsWith(AWAITED_SIGN)) {
+            return awaiting(Long.parseLong(parts.group(1)) + 1);
+        }
         return new Checkpoint(
                 Long.parseLong(parts.group(1)) + 1,
                 parts.group(2) == null ? 0 : Integer.parseInt(parts.group(2)),
@@ -63,8 +78,9 @@ public record Checkpoint(
     /** Such as {@code 41@1~...}, which has the last event's position. It is ASCII, and has at most 63 characters. */
     @Override
     public String toString() {
-        return (nextPosition - 1)
-                + (recoveryEpoch == 0 ? "" : "@" + recoveryEpoch)
+        return (isAwaited() ? AWAITED_SIGN : "")
+                + (nextPosition - 1)
+                + (recoveryEpoch <= 0 ? "" : "@" + recoveryEpoch)
                 + (lastEvent == null ? "" : "~" + encode(lastEvent));
     }
 

@@ -22,20 +22,17 @@ public final class EventCursor implements AutoCloseable {
 
     private long firstKept;
 
-    EventCursor(Function<SubscriptionListener, Subscription> subscribe, @Nullable Checkpoint resumed) {
+    EventCursor(Function<SubscriptionListener, Subscription> subscribe) {
         CompletableFuture<Checkpoint> opened = new CompletableFuture<>();
         subscription = subscribe.apply(new SubscriptionListener() {
-            private int recoveryEpoch;
-
             @Override
-            public void onRecoveryEpoch(int epoch) {
-                recoveryEpoch = epoch;
+            public boolean wantsStart() {
+                return true;
             }
 
             @Override
-            public void onOpen(long position) {
-                boolean isWhereItWas = resumed != null && resumed.nextPosition() == position;
-                opened.complete(isWhereItWas ? resumed : new Checkpoint(position, recoveryEpoch, null));
+            public void onStart(Checkpoint checkpoint) {
+                opened.complete(checkpoint);
             }
 
             @Override

@@ -25,6 +25,7 @@ final class Lane {
     }
 
     final IoLoop loop;
+    final StartLookups startLookups = new StartLookups();
 
     private final int capacityBytes;
     private final Semaphore room;

@@ -212,7 +212,10 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, from a stored checkpoint. Unlike a position, that tells whether the stream still has the events that the caller had. */
     public Subscription resume(String stream, Checkpoint from, boolean create, SubscriptionListener listener) {
-        return subscribe(stream, from.nextPosition(), true, from.recoveryEpoch(), from.lastEvent(), create, listener);
+        return from.isAwaited()
+                ? subscribe(stream, from.nextPosition(), create, listener)
+                : subscribe(
+                        stream, from.nextPosition(), true, from.recoveryEpoch(), from.lastEvent(), create, listener);
     }
 
     private Subscription subscribe(
@@ -227,7 +230,7 @@ public final class StreamliftClient implements AutoCloseable {
         if (from < END) {
             throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
         }
-        Subscription subscription = new Subscription(laneOf(name).loop, listener);
+        Subscription subscription = new Subscription(laneOf(name), listener);
         subscription.start(
                 name,
                 from,

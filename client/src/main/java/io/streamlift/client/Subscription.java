@@ -3,28 +3,33 @@ package io.streamlift.client;
 import static java.util.Objects.requireNonNull;
 
 import io.streamlift.client.core.Tail;
-import io.streamlift.client.nio.IoLoop;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's events, each once and in order, from history into the present and across failovers and moves. */
 public final class Subscription implements AutoCloseable {
-    private final IoLoop loop;
+    private final Lane lane;
     private final SubscriptionListener listener;
     private volatile boolean closed;
 
     /** Touched only on the loop. */
     private @Nullable Tail tail;
 
+    /** What has come while the event before the start is being read. The window bounds it. */
+    private @Nullable List<Runnable> heldBack;
+
+    private boolean announced;
     private boolean opened;
     private int toldRecoveryEpoch;
 
-    Subscription(IoLoop loop, SubscriptionListener listener) {
-        this.loop = loop;
+    Subscription(Lane lane, SubscriptionListener listener) {
+        this.lane = lane;
         this.listener = listener;
     }
 
@@ -45,7 +50,7 @@ public final class Subscription implements AutoCloseable {
             long user,
             int windowBytes,
             long timeoutMillis) {
-        loop.execute(core -> {
+        lane.loop.execute(core -> {
             tail = core.subscribe(
                     stream,
                     from,
@@ -56,9 +61,71 @@ public final class Subscription implements AutoCloseable {
                     user,
                     windowBytes,
                     timeoutMillis,
-                    this::hear);
-            tail.tellTruncations(this::truncated);
+                    response -> {
+                        int epoch = tail == null ? 0 : tail.recoveryEpoch();
+                        if (response instanceof Response.Subscribed opening && !announced) {
+                            announced = true;
+                            findStart(
+                                    opening,
+                                    epoch,
+                                    opening.from() == from ? lastEvent : null,
+                                    to -> lane.startLookups.readBefore(
+                                            core, stream, opening.from(), epoch, user, timeoutMillis, to));
+                        }
+                        inTurn(() -> hear(response, epoch));
+                    });
+            tail.tellTruncations(firstKept -> inTurn(() -> tell(() -> listener.onTruncated(firstKept))));
         });
+    }
+
+    /** P7: a position alone cannot tell two histories apart, so the checkpoint of the start names the event before it. */
+    private void findStart(
+            Response.Subscribed opening,
+            int epoch,
+            @Nullable LastEvent named,
+            Consumer<Consumer<Response>> readBefore) {
+        tell(() -> {
+            long from = opening.from();
+            if (!listener.wantsStart()) {
+                return;
+            }
+            if (from > opening.end()) {
+                listener.onStart(Checkpoint.awaiting(from));
+            } else if (from == 0) {
+                listener.onStart(new Checkpoint(0, 0, null));
+            } else if (named != null) {
+                listener.onStart(new Checkpoint(from, Math.max(1, epoch), named));
+            } else {
+                heldBack = new ArrayList<>(1);
+                readBefore.accept(answer -> startFound(from, epoch, answer));
+            }
+        });
+    }
+
+    private void startFound(long from, int epoch, Response answer) {
+        List<Runnable> held = requireNonNull(heldBack);
+        heldBack = null;
+        if (answer instanceof Response.Page page && (page.events().count() == 0 || page.firstPosition() == from - 1)) {
+            LastEvent last = page.events().count() == 0 ? LastEvent.DELETED : LastEvent.of(page.events());
+            tell(() -> listener.onStart(new Checkpoint(from, Math.max(1, epoch), last)));
+            held.forEach(Runnable::run);
+        } else if (!closed) {
+            close();
+            end(
+                    answer instanceof Response.Failure failure
+                            ? StreamliftException.of(failure)
+                            : new StreamliftException(
+                                    ErrorCode.LOST,
+                                    "the stream has lost events, and no longer reaches position " + from));
+        }
+    }
+
+    private void inTurn(Runnable telling) {
+        if (heldBack == null) {
+            telling.run();
+        } else {
+            heldBack.add(telling);
+        }
     }
 
     void release(int bytes) {
@@ -66,20 +133,20 @@ public final class Subscription implements AutoCloseable {
     }
 
     private void withTail(Consumer<Tail> action) {
-        loop.execute(core -> {
+        lane.loop.execute(core -> {
             if (tail != null) {
                 action.accept(tail);
             }
         });
     }
 
-    private void hear(Response response) {
+    private void hear(Response response, int recoveryEpoch) {
         if (closed) {
             return;
         }
         try {
-            if (!(response instanceof Response.Failure) && requireNonNull(tail).recoveryEpoch() != toldRecoveryEpoch) {
-                toldRecoveryEpoch = tail.recoveryEpoch();
+            if (!(response instanceof Response.Failure) && recoveryEpoch != toldRecoveryEpoch) {
+                toldRecoveryEpoch = recoveryEpoch;
                 listener.onRecoveryEpoch(toldRecoveryEpoch);
             }
             if (response instanceof Response.Delivery delivery) {
@@ -104,10 +171,10 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
-    private void truncated(long firstKept) {
+    private void tell(Runnable call) {
         try {
             if (!closed) {
-                listener.onTruncated(firstKept);
+                call.run();
             }
         } catch (Throwable e) {
             listenerThrew(e);

@@ -13,6 +13,14 @@ public interface SubscriptionListener {
         onOpen(from);
     }
 
+    /** Whether to call {@link #onStart}. That takes a read of one event, unless the subscription resumes from a checkpoint. */
+    default boolean wantsStart() {
+        return false;
+    }
+
+    /** What to store until the first event has been handled. It comes just before {@link #onOpen}, if this listener {@link #wantsStart}. */
+    default void onStart(Checkpoint start) {}
+
     /**
      * The stream was recovered by force in this epoch. It comes before {@link #onOpen}, and again if the subscription outlasts another
      * recovery. A {@link Checkpoint} has it already. A listener that stores bare positions keeps it with each from now on, for {@link

@@ -24,7 +24,7 @@ class CheckpointTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"-1", "41", "41@7", "41" + EVENT, "9223372036854775806@2147483646" + EVENT})
+    @ValueSource(strings = {"-1", "41", "+41", "41@7", "41" + EVENT, "9223372036854775806@2147483646" + EVENT})
     void eachFormIsReadBack(String text) {
         assertThat(Checkpoint.parse(text)).hasToString(text);
     }

@@ -70,8 +70,8 @@ public final class TailCommand implements Callable<Integer> {
         try (Session session = target.connect();
                 EventCursor cursor = subscribe(session.client().blocking(), stored)) {
             long next = stored == null ? cursor.startPosition() : stored.nextPosition();
-            // The end, or a time such as "an hour ago", would be another place by the next run.
-            if (stored == null && from == StreamliftClient.END) {
+            // By the next run, the end or a time may be another place, and a position may be in another history.
+            if (cursor.startPosition() == next) {
                 file.ifPresent(each -> each.write(cursor.checkpoint()));
             }
             for (long left = limit; left > 0; ) {

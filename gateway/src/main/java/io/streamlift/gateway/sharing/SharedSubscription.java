@@ -88,6 +88,22 @@ final class SharedSubscription implements SubscriptionListener {
     }
 
     @Override
+    public boolean wantsStart() {
+        synchronized (all) {
+            return !tails.isEmpty()
+                    && !tails.get(0).opened
+                    && tails.get(0).listener.wantsCheckedStart();
+        }
+    }
+
+    @Override
+    public void onStart(Checkpoint start) {
+        synchronized (all) {
+            tails.forEach(tail -> tail.start = TailStart.resuming(start));
+        }
+    }
+
+    @Override
     public void onOpen(long from, long end) {
         synchronized (all) {
             if (tails.isEmpty()) {

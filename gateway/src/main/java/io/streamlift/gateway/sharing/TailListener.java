@@ -8,6 +8,11 @@ public interface TailListener {
     /** {@code start} is how another tail would take this one's place. It resumes unless it lies beyond the stream's end. */
     void onOpen(TailStart start);
 
+    /** Whether that start is to name the event before it, which may take a read. */
+    default boolean wantsCheckedStart() {
+        return false;
+    }
+
     default void onSkip(long to) {}
 
     default void onTruncated(long firstKept) {}

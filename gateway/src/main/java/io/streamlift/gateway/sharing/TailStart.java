@@ -28,12 +28,14 @@ public record TailStart(
     }
 
     public static TailStart resuming(Checkpoint checkpoint) {
-        return new TailStart(checkpoint.nextPosition(), true, checkpoint.recoveryEpoch(), checkpoint.lastEvent());
+        return checkpoint.isAwaited()
+                ? at(checkpoint.nextPosition())
+                : new TailStart(checkpoint.nextPosition(), true, checkpoint.recoveryEpoch(), checkpoint.lastEvent());
     }
 
-    /** Of a start at a position. */
+    /** Of a start that resumes, or lies beyond the stream's end. */
     public Checkpoint checkpoint() {
-        return new Checkpoint(from, recoveryEpoch, lastEvent);
+        return resumes ? new Checkpoint(from, recoveryEpoch, lastEvent) : Checkpoint.awaiting(from);
     }
 
     Subscription subscribe(StreamliftClient client, String stream, boolean create, SubscriptionListener listener) {

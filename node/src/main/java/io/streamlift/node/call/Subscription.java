@@ -80,9 +80,14 @@ public final class Subscription extends Call {
         leaveQueue();
     }
 
-    /** The position of the event that its client was last given, or -1. */
-    public long lastEventPosition() {
-        return ((Request.Subscribe) request()).after() == null || from <= 0 ? -1 : from - 1;
+    /**
+     * The position of the event that must be the one which its client has named, or -1. A deleted event never comes back in one history,
+     * so a stream that keeps one in its place has another. But a later recovery or restore may bring it back, and their cuts then decide.
+     */
+    public long lastEventPosition(ForcedRecovery recovery) {
+        LastEvent named = ((Request.Subscribe) request()).after();
+        boolean mayBeBack = LastEvent.DELETED.equals(named) && recovery.epoch() > seenInEpoch();
+        return named == null || mayBeBack || from <= 0 ? -1 : from - 1;
     }
 
     /** Whether that is the last of these events. */
@@ -101,6 +106,10 @@ public final class Subscription extends Call {
         if (needsReset(recovery)) {
             return changedFrom(recovery.unconfirmedCut())
                     + ". A later position is taken once the operator has run `streamlift stream confirm-reset`";
+        }
+        if (epoch == Request.Subscribe.BARE_POSITION && ((Request.Subscribe) request()).after() != null) {
+            // No reset speaks for a checkpoint, so one that was made from a read may be from before any recovery.
+            epoch = 1;
         }
         if (epoch == Request.Subscribe.BARE_POSITION || epoch == Request.Subscribe.UNCHECKED) {
             return null;

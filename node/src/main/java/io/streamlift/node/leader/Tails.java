@@ -60,7 +60,7 @@ final class Tails implements Subscription.Source {
         // It is told of its source as it joins the list, so that it leaves the list however it ends.
         subscriptions.add(subscription);
         subscription.moveTo(this);
-        long last = subscription.lastEventPosition();
+        long last = subscription.lastEventPosition(replica.record().recovery());
         if (last >= expiry.firstKept() && last < replica.log().committed().position()) {
             openIfItFollows(subscription, last);
         } else if (last >= replica.log().committed().position()

@@ -9,6 +9,9 @@ import java.util.UUID;
  * event's content, which may be erased.
  */
 public record LastEvent(long idHigh, long idLow, long timeMillis) {
+    /** Stands for an event that had been deleted when the subscriber came to the position after it. No event has this time. */
+    public static final LastEvent DELETED = new LastEvent(0, 0, Long.MIN_VALUE);
+
     public static LastEvent of(StoredEvent event) {
         UUID id = event.event().id();
         return new LastEvent(id.getMostSignificantBits(), id.getLeastSignificantBits(), event.timeMillis());

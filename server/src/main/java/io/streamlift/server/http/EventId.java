@@ -6,8 +6,7 @@ import io.streamlift.gateway.sharing.TailStart;
 import io.streamlift.protocol.stream.StoredEvent;
 
 /**
- * The forms of a server-sent event's id. Each is the text of a {@link Checkpoint}, but for the opening of a tail that starts beyond the
- * end. That has {@code +position}, since a shorter stream has lost nothing of such a tail's.
+ * The forms of a server-sent event's id. Each is the text of a {@link Checkpoint}.
  */
 enum EventId {
     /** The event's position, or {@code position@epoch} once the stream has been recovered by force. */
@@ -17,8 +16,6 @@ enum EventId {
     CHECKED;
 
     static final String PARAMETER = "ids";
-
-    private static final String AWAITED = "+";
 
     static EventId askedFor(ApiRequest request) {
         return switch (request.parameter(PARAMETER)) {
@@ -31,18 +28,15 @@ enum EventId {
     /** Where a tail goes on whose reader has had the message with that id, in any form. */
     static TailStart after(String what, String id) {
         try {
-            Checkpoint checkpoint = Checkpoint.parse(id);
-            return id.startsWith(AWAITED) && checkpoint.recoveryEpoch() == 0 && checkpoint.lastEvent() == null
-                    ? TailStart.at(checkpoint.nextPosition())
-                    : TailStart.resuming(checkpoint);
+            return TailStart.resuming(Checkpoint.parse(id));
         } catch (IllegalArgumentException e) {
             throw ApiException.malformed(what + " must be an id as it came, or the position of the last event");
         }
     }
 
-    /** The id after which a tail has that start. It names an event only if the reader has. */
+    /** The id after which a tail has that start. */
     static String before(TailStart start) {
-        return (start.resumes() ? "" : AWAITED) + start.checkpoint();
+        return start.checkpoint().toString();
     }
 
     String of(StoredEvent event, SharedBatch batch) {

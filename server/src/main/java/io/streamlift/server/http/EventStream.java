@@ -68,6 +68,11 @@ final class EventStream implements TailListener {
     }
 
     @Override
+    public boolean wantsCheckedStart() {
+        return asked.tellsStart() && asked.ids() == EventId.CHECKED;
+    }
+
+    @Override
     public void onOpen(TailStart start) {
         open = true;
         traffic.tails.incrementAndGet();

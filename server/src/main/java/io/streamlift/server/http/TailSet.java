@@ -145,6 +145,11 @@ final class TailSet {
         }
 
         @Override
+        public boolean wantsCheckedStart() {
+            return format == SseText.Format.WITH_STREAM_CHECKED;
+        }
+
+        @Override
         public void onOpen(TailStart start) {
             tell("event: open\nid: " + EventId.before(start), _ -> {});
         }

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.streamlift.client.Checkpoint;
 import io.streamlift.client.EventCursor;
+import io.streamlift.client.StreamliftClient;
+import io.streamlift.client.StreamliftException;
 import io.streamlift.local.LocalProcess;
+import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,6 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,7 +77,7 @@ class CheckedPositionsTest {
                     .map(CheckedPositionsTest::idIn)
                     .isEqualTo(now.subList(0, 2));
             try (EventCursor cursor = fresh.blocking.resume("s", Checkpoint.parse(kept))) {
-                assertThat(cursor.checkpoint()).hasToString(kept);
+                assertThat(cursor.checkpoint()).hasToString(now.getFirst());
                 StoredEvent next = cursor.poll(TestCluster.PATIENCE).getFirst();
                 assertThat(cursor.checkpointAfter(next)).hasToString(now.get(1));
             }
@@ -109,6 +116,118 @@ class CheckedPositionsTest {
             assertThat(resume(third, checked)).isEqualTo("id: 3");
             assertThat(resume(third, "2")).isEqualTo("id: 3");
         }
+    }
+
+    /** Of each stream, the backup has the first event at most. The restored cluster gives the later positions to others. */
+    @Test
+    void oneFromBeforeTheFirstEventTellsHistoriesApart() throws Exception {
+        Map<String, Set<String>> starts = new TreeMap<>();
+        try (TestCluster old = new TestCluster("before-starts", 1)) {
+            List.of("whole", "cut", "cut-truncated", "whole-truncated").forEach(stream -> fill(old, stream, 1, 10));
+            old.cli("backup create " + dir.resolve("backup")).succeeded();
+            List.of("cut", "cut-truncated").forEach(stream -> fill(old, stream, 2, 10));
+            List.of("unsaved", "unsaved-truncated").forEach(stream -> fill(old, stream, 3, 10));
+            for (String kind : List.of("whole", "cut", "unsaved")) {
+                int end = kind.equals("whole") ? 1 : 3;
+                String truncated = kind + "-truncated";
+                old.client.retention(truncated).truncateBefore(end).join();
+                starts.put(kind, startsAt(old, kind, end, end));
+                starts.put(truncated, startsAt(old, truncated, 0, end));
+            }
+        }
+
+        try (TestCluster fresh = new TestCluster("after-starts", 1)) {
+            fresh.cli("backup restore " + dir.resolve("backup")).succeeded();
+            fresh.cli("stream confirm-reset --all").succeeded();
+            starts.forEach((stream, checkpoints) -> {
+                fill(fresh, stream, 4, 10);
+                assertThat(checkpoints)
+                        .as("every interface names the same start of " + stream)
+                        .hasSize(1);
+                Checkpoint start = Checkpoint.parse(checkpoints.iterator().next());
+                if (stream.startsWith("whole")) {
+                    try (EventCursor cursor = fresh.blocking.resume(stream, start)) {
+                        assertThat(cursor.startPosition()).isEqualTo(1);
+                    }
+                } else {
+                    assertLost(fresh, stream, start);
+                }
+            });
+        }
+    }
+
+    @Test
+    void oneFromAReadIsToldLostIfItsPositionHasChangedAndBeenDeleted() throws Exception {
+        List<StoredEvent> read;
+        try (TestCluster old = new TestCluster("before-deleted", 1)) {
+            fill(old, "s", 1, 10);
+            old.cli("backup create " + dir.resolve("backup")).succeeded();
+            fill(old, "s", 2, 10);
+            read = old.blocking.read("s", 0, 3);
+        }
+        try (TestCluster fresh = new TestCluster("after-deleted", 1)) {
+            fresh.cli("backup restore " + dir.resolve("backup")).succeeded();
+            fresh.cli("stream confirm-reset --all").succeeded();
+            fill(fresh, "s", 3, 10);
+            fresh.client.retention("s").truncateBefore(3).join();
+
+            assertLost(fresh, "s", Checkpoint.after(read.getLast()));
+            fresh.blocking.resume("s", Checkpoint.after(read.getFirst())).close();
+        }
+    }
+
+    @Test
+    void oneFromBeyondTheEndGoesOnWaiting() throws Exception {
+        try (TestCluster cluster = new TestCluster("beyond-the-end", 1)) {
+            fill(cluster, "s", 1, 10);
+            String stored;
+            try (EventCursor cursor = cluster.blocking.subscribe("s", 3)) {
+                stored = cursor.checkpoint().toString();
+            }
+            try (EventCursor cursor = cluster.blocking.resume("s", Checkpoint.parse(stored))) {
+                fill(cluster, "s", 3, 10);
+                assertThat(cursor.poll(TestCluster.PATIENCE))
+                        .map(StoredEvent::position)
+                        .containsExactly(3L);
+            }
+        }
+    }
+
+    private static void assertLost(TestCluster cluster, String stream, Checkpoint from) {
+        assertThatThrownBy(() -> cluster.blocking.resume(stream, from), "%s from %s", stream, from)
+                .isInstanceOfSatisfying(
+                        StreamliftException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.LOST));
+    }
+
+    /** What each interface hands out for a tail from the end, from that position, and from a bare checkpoint. */
+    private Set<String> startsAt(TestCluster cluster, String stream, long from, long end) throws Exception {
+        Set<String> starts = new TreeSet<>();
+        for (long start : List.of(StreamliftClient.END, from)) {
+            try (EventCursor cursor = cluster.blocking.subscribe(stream, start)) {
+                starts.add(cursor.checkpoint().toString());
+            }
+        }
+        var single = requestTo(cluster, "/v1/streams/" + stream + "/events?ids=checked&from=end")
+                .header("Accept", "text/event-stream");
+        try (HttpClient http = HttpClient.newHttpClient();
+                var lines = http.send(single.build(), HttpResponse.BodyHandlers.ofLines())
+                        .body()) {
+            starts.add(idIn(lines.findFirst().orElseThrow()));
+        }
+        for (String start : List.of("\"from\": \"end\"", "\"from\": " + from, "\"after\": \"" + (from - 1) + "\"")) {
+            String body = "{\"add\": [{\"stream\": \"" + stream + "\", " + start + "}]}";
+            starts.add(idIn(messages(
+                            requestTo(cluster, "/v1/tails?ids=checked").POST(HttpRequest.BodyPublishers.ofString(body)),
+                            2)
+                    .getLast()));
+        }
+        Path file = dir.resolve(stream);
+        cluster.cli("tail " + stream + " --from " + from + " --limit 0 --checkpoint " + file)
+                .succeeded();
+        starts.add(Files.readString(file).strip());
+        assertThat(starts).allMatch(text -> Checkpoint.parse(text).nextPosition() == end);
+        return starts;
     }
 
     /** Those of the stream's first events, from a single tail. */
