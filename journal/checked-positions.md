@@ -47,4 +47,4 @@ A position with an epoch could be excused after the reset, but the reset speaks 
 
 ## What remains
 
-A tail from the end or from a time has no last event until it is given one, so its opening id is as before. gRPC has no field for an event. Two histories that have the same id and time at one position, and differ before it, look alike; only an import can make those.
+A tail that has had no event yet [names the one before its start](checked-starts.md). gRPC has no field for an event. Two histories that have the same id and time at one position, and differ before it, look alike; only an import can make those.
