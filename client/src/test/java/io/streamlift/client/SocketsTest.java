@@ -331,6 +331,8 @@ class SocketsTest {
                 next = subscribe.from();
                 creditBytes = subscribe.creditBytes();
                 responses.add(new Response.Subscribed(request.id(), next, StreamRecord.NONE));
+            } else if (request instanceof Request.Read read) {
+                responses.add(new Response.Page(read.id(), read.from(), EVENT));
             } else if (request instanceof Request.Credit credit) {
                 creditBytes += credit.bytes();
             }
