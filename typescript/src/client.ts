@@ -4,7 +4,7 @@ import { checkpointOf } from "./checkpoints.js";
 import { closed, malformed, StreamliftError, UnknownOutcomeError, WrongPositionError } from "./errors.js";
 import { encode, identified } from "./events.js";
 import { allow, requireArray, requireDeadline, requireName, requireOnly, requireWhole, shown } from "./input.js";
-import { heads, PATIENCE_MILLIS, pathOf, positionAfter, read, readPage } from "./reads.js";
+import { heads, PATIENCE_MILLIS, pathOf, read, scan } from "./reads.js";
 import { TailSet } from "./tail-set.js";
 import { Failure, type Request, Transport } from "./transport.js";
 import type * as Types from "./types.js";
@@ -87,7 +87,10 @@ export class Streamlift {
     return await read(this.#calls, stream, options, this.#dueBy(options, "from", "fromTime", "backward", "limit"));
   }
 
-  /** Reads to the end of the stream, or backward to its start. Each page has a deadline of its own. */
+  /**
+   * Reads to where the stream ended when the scan began, or backward to its start. Each page has a deadline of its own. It fails as
+   * `overtaken` if the next events are deleted before it has reached that end.
+   */
   async *scan<Data = unknown>(
     stream: string,
     options: Types.ScanOptions = {},
@@ -96,14 +99,7 @@ export class Streamlift {
     const deadlineMillis = this.#deadlineOf(options, "from", "fromTime", "backward", "pageSize");
     const { pageSize: limit = 1_000 } = options;
     requireWhole(limit, "pageSize", 1);
-    for (let start = options; ;) {
-      const due = performance.now() + deadlineMillis;
-      const { events } = await readPage<Data>(this.#calls, stream, { ...start, limit }, due);
-      const from = positionAfter(events, options.backward);
-      yield* events;
-      if (from === undefined) return;
-      start = { from, backward: options.backward };
-    }
+    yield* scan<Data>(this.#calls, stream, { ...options, limit }, deadlineMillis);
   }
 
   /** Where each of any number of streams ends, in the order given. Each stream fails alone. */

@@ -14,6 +14,7 @@ export type ErrorCode =
   | "not_found"
   | "deleted"
   | "lost"
+  | "overtaken"
   | "misconfigured"
   | "closed";
 

@@ -1,6 +1,6 @@
 // Questions that may take several requests.
 import type { Calls } from "./calls.js";
-import { errorOf, malformed, type WireError } from "./errors.js";
+import { errorOf, malformed, StreamliftError, type WireError } from "./errors.js";
 import { decode, type WireEvent } from "./events.js";
 import { allow, requireWhole, shown } from "./input.js";
 import { Failure, type Request } from "./transport.js";
@@ -16,7 +16,7 @@ type WireHead = { stream: string } & (WireError | { first_position: number; next
 export const pathOf = (stream: string) => `/v1/streams/${encodeURIComponent(stream)}`;
 
 /** One answer of a node. It has `more` if it stopped short of the limit for its size. */
-export async function readPage<Data>(calls: Calls, stream: string, options: ReadOptions, due: number) {
+async function readPage<Data>(calls: Calls, stream: string, options: ReadOptions, due: number) {
   const path = `${pathOf(stream)}/events?${queryOf(options)}`;
   const request = { method: "GET", path, answerHas: "events", patienceMillis: PATIENCE_MILLIS };
   const page = await calls.ask<{ events: WireEvent[]; more?: true }>(request, due, { no_such_stream: { events: [] } });
@@ -36,8 +36,43 @@ export async function read<Data>(calls: Calls, stream: string, options: ReadOpti
   return events;
 }
 
+export async function* scan<Data>(
+  calls: Calls,
+  stream: string,
+  options: ReadOptions & { limit: number },
+  deadlineMillis: number,
+) {
+  const { backward, limit } = options;
+  const dueNow = () => performance.now() + deadlineMillis;
+  let page = await readPage<Data>(calls, stream, options, dueNow());
+  const isLast = () => page.events.length < limit && !page.more;
+  // A hot stream may never give a short page.
+  const end = backward || isLast() ? undefined : await endOf(calls, stream, dueNow());
+  for (;;) {
+    const from = positionAfter(page.events, backward);
+    const isOver = from === undefined || (end === undefined ? isLast() : from >= end);
+    yield* page.events;
+    if (isOver) return;
+    page = await readPage<Data>(
+      calls,
+      stream,
+      { from, backward, limit: Math.min(limit, (end ?? Infinity) - from) },
+      dueNow(),
+    );
+    if (!backward && page.events[0]?.position !== from) {
+      throw new StreamliftError("overtaken", `the event at position ${from} of ${stream} was deleted during the scan`);
+    }
+  }
+}
+
+async function endOf(calls: Calls, stream: string, due: number): Promise<number> {
+  const [head] = await heads(calls, [stream], false, due);
+  if (head && !head.error) return head.nextPosition;
+  throw head?.error ?? new StreamliftError("refused", `no node said where ${stream} ends`);
+}
+
 /** Where the next page begins, if there can be one. */
-export function positionAfter(events: readonly StoredEvent[], backward: boolean | undefined): number | undefined {
+function positionAfter(events: readonly StoredEvent[], backward: boolean | undefined): number | undefined {
   const last = events.at(-1);
   return last === undefined || (backward && last.position === 0) ? undefined : last.position + (backward ? -1 : 1);
 }

@@ -51,6 +51,12 @@ public final class ClientHooks {
         return client.askNode(node, question, kind);
     }
 
+    /** A read that also tells whether it has reached an end of the stream. */
+    public static CompletableFuture<ReadPage> readPage(
+            StreamliftClient client, String stream, long from, int limit, boolean backward) {
+        return client.readPage(stream, from, limit, backward);
+    }
+
     /** As the client's own method, but each event is first offered to the caller, who may have no room for it. */
     public static CompletableFuture<List<HeadWithEvent>> headsWithLastEvents(
             StreamliftClient client, List<String> streams, Predicate<StoredEvent> takesRoom) {

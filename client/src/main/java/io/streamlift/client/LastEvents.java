@@ -1,9 +1,9 @@
 package io.streamlift.client;
 
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -45,14 +45,13 @@ final class LastEvents {
     private void readMore() {
         for (Wanted next = nextToRead(); next != null; next = nextToRead()) {
             Wanted wanted = next;
-            CompletableFuture<List<StoredEvent>> read = isFull()
+            CompletableFuture<ReadPage> read = isFull()
                     ? CompletableFuture.failedFuture(noRoom())
-                    : steps.client()
-                            .readBackward(wanted.head().stream(), wanted.head().nextPosition() - 1, 1);
+                    : steps.client().readPage(wanted.head().stream(), StreamliftClient.END, 1, true);
             // A read that has failed at once must not recurse.
             boolean wasDone = read.isDone();
-            var unused = read.whenComplete((events, failure) -> {
-                wanted.result().complete(finish(wanted.head(), events, failure));
+            var unused = read.whenComplete((page, failure) -> {
+                wanted.result().complete(finish(wanted.head(), page, failure));
                 if (!wasDone) {
                     readMore();
                 }
@@ -70,19 +69,33 @@ final class LastEvents {
         return full;
     }
 
-    private synchronized HeadWithEvent finish(Head.Found head, List<StoredEvent> events, @Nullable Throwable failure) {
+    private synchronized HeadWithEvent finish(Head.Found earlier, ReadPage page, @Nullable Throwable failure) {
         reading--;
         if (failure != null) {
-            return new HeadWithEvent(Positions.failed(head.stream(), failure), null);
+            return new HeadWithEvent(Positions.failed(earlier.stream(), failure), null);
         }
-        if (events.isEmpty()) {
-            // All of them have gone since the head was read.
-            return new HeadWithEvent(new Head.Found(head.stream(), head.nextPosition(), head.nextPosition()), null);
+        Head.Found head = headOf(page, earlier);
+        if (page.events().isEmpty()) {
+            return new HeadWithEvent(head, null);
         }
-        StoredEvent last = events.get(0);
+        StoredEvent last = page.events().get(0);
         full |= roomBytes <= 0 || !takesRoom.test(last);
         roomBytes -= last.event().heapBytes();
         return full ? new HeadWithEvent(new Head.Failed(head.stream(), noRoom()), null) : new HeadWithEvent(head, last);
+    }
+
+    /** The stream may have changed since the earlier head was read, so the head is that of the page. */
+    private static Head.Found headOf(ReadPage page, Head.Found earlier) {
+        Response.Bounds bounds = page.bounds();
+        if (bounds != null) {
+            return new Head.Found(earlier.stream(), bounds.firstKept(), bounds.end());
+        }
+        return page.events().isEmpty()
+                ? new Head.Found(earlier.stream(), earlier.nextPosition(), earlier.nextPosition())
+                : new Head.Found(
+                        earlier.stream(),
+                        earlier.firstPosition(),
+                        page.events().get(0).position() + 1);
     }
 
     private static StreamliftException noRoom() {

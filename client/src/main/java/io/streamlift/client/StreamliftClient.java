@@ -564,6 +564,16 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     private CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {
+        return read(stream, from, limit, backward, answer -> Answers.toEvents(answer, backward));
+    }
+
+    CompletableFuture<ReadPage> readPage(String stream, long from, int limit, boolean backward) {
+        return read(
+                stream, from, limit, backward, answer -> ReadPage.of(answer, limit, backward, options.maxReadBytes()));
+    }
+
+    private <T> CompletableFuture<T> read(
+            String stream, long from, int limit, boolean backward, Function<Response, T> meaning) {
         if (limit < 1 || from < (backward ? END : 0)) {
             return CompletableFuture.failedFuture(
                     new StreamliftException(ErrorCode.INVALID, "cannot read " + limit + " events from " + from));
@@ -579,7 +589,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 consent,
                                 user,
                                 (core, timeout, to) -> core.read(name, from, limit, backward, maxBytes, timeout, to),
-                                answer -> Answers.toEvents(answer, backward)));
+                                meaning));
     }
 
     /** A record can list a node that has joined so lately that the others have yet to hear of it. */

@@ -90,7 +90,7 @@ final class ReadCall {
             if (!events.isEmpty() && (!found || events.getFirst().position() == from)) {
                 pass(events);
             } else if (found) {
-                if (events.isEmpty() && !backward) {
+                if (events.isEmpty() && !backward && lastPosition == UNKNOWN) {
                     lastPosition = from - 1;
                 }
                 finish();

@@ -4,8 +4,11 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
+import io.streamlift.client.ClientHooks;
 import io.streamlift.client.Kept;
+import io.streamlift.client.ReadPage;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Instant;
 import java.util.List;
@@ -76,28 +79,23 @@ public final class ReadCommand implements Runnable {
 
     /** {@code seen} has been read already, and is printed if everything has gone since. */
     private void print(StreamliftClient client, long start, List<StoredEvent> seen) {
-        // An empty page does not show whether the stream has ended, or its events have just been deleted.
-        Kept kept = BlockingClient.await(client.retention(stream).get());
-        List<StoredEvent> page = read(client, start, limit);
-        page = page.isEmpty() ? seen : page;
+        ReadPage first = read(client, start, limit);
+        List<StoredEvent> page = first.events().isEmpty() ? seen : first.events();
         if (page.isEmpty()) {
             return;
         }
-        long firstKept = Math.max(
-                kept.firstPosition(), kept.retention().firstKept(page.getFirst().position() + 1));
-        long left = limit;
-        while (!page.isEmpty()) {
+        // P1: the end that the stream had then is that of an append. A hot stream would never give an empty page.
+        Response.Bounds bounds = first.bounds() == null ? askForBounds(client) : first.bounds();
+        for (long left = limit; ; ) {
             EventView.print(page, output);
             output.requireOpen();
-            left -= page.size();
             long next = page.getLast().position() + (backward ? -1 : 1);
-            // A hot stream never gives an empty page.
-            if (left <= 0 || (backward ? next < 0 : next >= kept.nextPosition())) {
+            left = Math.min(left - page.size(), backward ? next + 1 - bounds.firstKept() : bounds.end() - next);
+            if (left <= 0) {
                 return;
             }
-            page = read(client, next, left);
-            boolean wasKept = next >= firstKept && next < kept.nextPosition();
-            if (page.isEmpty() ? wasKept : page.getFirst().position() != next) {
+            page = read(client, next, left).events();
+            if (page.isEmpty() || page.getFirst().position() != next) {
                 throw new IllegalStateException(
                         "the event at position " + next + " was deleted during the read, which ends here"
                                 + (page.isEmpty()
@@ -108,9 +106,15 @@ public final class ReadCommand implements Runnable {
         }
     }
 
-    private List<StoredEvent> read(StreamliftClient client, long position, long left) {
+    private Response.Bounds askForBounds(StreamliftClient client) {
+        Kept kept = BlockingClient.await(client.retention(stream).get());
+        return new Response.Bounds(kept.firstPosition(), kept.nextPosition());
+    }
+
+    /** One page of the node's, so that each has a deadline of its own on a narrow link or under a token's limit. */
+    private ReadPage read(StreamliftClient client, long position, long left) {
         int count = Math.clamp(left, 0, PAGE_EVENTS);
         return BlockingClient.await(
-                backward ? client.readBackward(stream, position, count) : client.read(stream, position, count));
+                ClientHooks.readPage(client.withMaxReadBytes(1), stream, position, count, backward));
     }
 }

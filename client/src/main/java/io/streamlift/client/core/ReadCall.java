@@ -9,12 +9,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A read, which asks for page after page until it has enough or one comes back empty. */
+/** A read, which asks for page after page until it has enough, or has reached an end that the first page named. */
 final class ReadCall extends StreamCall {
     /**
-     * A stream that gains an event in every round trip never gives an empty page. So after this many a forward read asks
-     * where the stream ends, and stops there.
+     * Where a page names no end, only an empty one shows it. A stream that gains an event in every round trip never gives one. So after
+     * this many a forward read asks where the stream ends, and stops there.
      */
     private static final int PAGES_BEFORE_ASKING_THE_END = 3;
 
@@ -25,6 +26,7 @@ final class ReadCall extends StreamCall {
     private long bytesWanted;
     private long lowestPosition;
     private boolean askingTheEnd;
+    private Response.@Nullable Bounds bounds;
 
     ReadCall(
             StreamName stream,
@@ -48,7 +50,7 @@ final class ReadCall extends StreamCall {
             return new Request.Read(id, stream, route.epoch(), insist, Request.END, 1, true);
         }
         int limit = Math.min(eventsWanted, Limits.MAX_READ_EVENTS);
-        return new Request.Read(id, stream, route.epoch(), insist, from, limit, backward);
+        return new Request.Read(id, stream, route.epoch(), insist, from, limit, backward, pages.isEmpty());
     }
 
     @Override
@@ -58,6 +60,9 @@ final class ReadCall extends StreamCall {
 
     @Override
     void answered(Response response, Link link, Dispatcher dispatcher) {
+        if (pages.isEmpty() && response instanceof Response.Page first) {
+            bounds = first.bounds();
+        }
         if (!(response instanceof Response.Page page) || !(askingTheEnd || adjoins(page) || skips(page))) {
             failOn(response);
         } else if (askingTheEnd ? takeEnd(page) : (page.events().count() > 0 && adjoins(page) && take(page))) {
@@ -67,7 +72,7 @@ final class ReadCall extends StreamCall {
             if (backward) {
                 Collections.reverse(pages);
             }
-            finish(new Response.Page(0, lowestPosition, EventBlock.concat(pages)));
+            finish(new Response.Page(0, lowestPosition, EventBlock.concat(pages), bounds));
         }
     }
 
@@ -90,7 +95,10 @@ final class ReadCall extends StreamCall {
         eventsWanted -= page.events().count();
         bytesWanted -= page.events().sizeBytes();
         from = page.firstPosition() + (backward ? -1 : page.events().count());
-        askingTheEnd = !backward && pages.size() == PAGES_BEFORE_ASKING_THE_END;
+        if (bounds != null) {
+            eventsWanted = (int) Math.min(eventsWanted, bounds.countBeyond(page, backward));
+        }
+        askingTheEnd = bounds == null && !backward && pages.size() == PAGES_BEFORE_ASKING_THE_END;
         return eventsWanted > 0 && bytesWanted > 0 && from >= 0;
     }
 

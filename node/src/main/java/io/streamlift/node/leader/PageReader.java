@@ -20,8 +20,14 @@ final class PageReader {
 
     private PageReader() {}
 
+    /** Until the leader's mark has committed, events beyond the commit point may have been acknowledged, so it does not know the end. */
     static void serve(
-            LeaderContext shard, Replica replica, Call call, Request.Read read, RetentionHandler retentionHandler) {
+            LeaderContext shard,
+            Replica replica,
+            Call call,
+            Request.Read read,
+            boolean hasCommittedMark,
+            RetentionHandler retentionHandler) {
         Expiry expiry = retentionHandler.expiry();
         if (expiry.refusesInDoubt(call)) {
             return;
@@ -36,8 +42,11 @@ final class PageReader {
         long start = read.from() == Request.END ? committed : Math.min(read.from(), committed);
         long high = Math.min(committed, read.backward() ? start + 1 : Math.max(start, firstKept) + read.limit());
         long low = Math.max(firstKept, read.backward() ? high - read.limit() : start);
+        boolean knowsEnd = hasCommittedMark
+                || replica.log().committed().position() == replica.log().last().position();
+        Response.Bounds bounds = read.wantsBounds() && knowsEnd ? new Response.Bounds(firstKept, committed) : null;
         if (low >= high) {
-            call.answer(new Response.Page(call.id(), committed, EventBlock.EMPTY));
+            call.answer(new Response.Page(call.id(), committed, EventBlock.EMPTY, bounds));
             return;
         }
         fetch(shard, replica, call, low, high, read.backward(), events -> {
@@ -45,7 +54,7 @@ final class PageReader {
             if (!expiry.mayShow(call, first, events)) {
                 retentionHandler.serveAgain(call);
             } else if (!expiry.refusesAsDueAtUpgrade(call, first, events)) {
-                call.answer(new Response.Page(call.id(), first, events));
+                call.answer(new Response.Page(call.id(), first, events, bounds));
             }
         });
     }

@@ -91,9 +91,25 @@ public sealed interface Request {
         }
     }
 
-    /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */
-    record Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward)
-            implements Routed {}
+    /**
+     * Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction.
+     *
+     * @param wantsBounds whether the page may have {@link Response.Bounds}. Nodes of earlier releases ignore it
+     */
+    record Read(
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            long from,
+            int limit,
+            boolean backward,
+            boolean wantsBounds)
+            implements Routed {
+        public Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward) {
+            this(id, stream, epoch, insist, from, limit, backward, false);
+        }
+    }
 
     /**
      * Opens a tail. It is answered by {@code Subscribed}, then by deliveries for as long as it has credit, until a

@@ -69,6 +69,9 @@ final class RequestCodec {
     private static final int SETS_LIMITS = 128;
     private static final int ASKS_FOR_TIMES = 16;
 
+    /** Only a read has this, and only a subscription is lazy. */
+    private static final int WANTS_BOUNDS = LAZY;
+
     /** Only a subscription has this, and only a read is backward. */
     private static final int HAS_SEEN_EPOCH = BACKWARD;
 
@@ -108,7 +111,12 @@ final class RequestCodec {
                 out.varint(append.onlyInEpoch());
             }
         } else if (request instanceof Request.Read read) {
-            writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
+            writeRouted(
+                    READ,
+                    read,
+                    (read.backward() ? BACKWARD : 0) | (read.wantsBounds() ? WANTS_BOUNDS : 0),
+                    read.from(),
+                    out);
             out.varint(read.limit());
         } else if (request instanceof Request.Subscribe subscribe) {
             LastEvent after = subscribe.after();
@@ -369,7 +377,8 @@ final class RequestCodec {
         if (position == Request.END && !backward) {
             throw new Rejection(id, ErrorCode.INVALID, "a forward read needs a position");
         }
-        return new Request.Read(id, name(id, name), epoch, insist, position, amount, backward);
+        return new Request.Read(
+                id, name(id, name), epoch, insist, position, amount, backward, (flags & WANTS_BOUNDS) != 0);
     }
 
     private static StreamName name(long id, byte[] utf8) {

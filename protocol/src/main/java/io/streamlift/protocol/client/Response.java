@@ -25,10 +25,28 @@ public sealed interface Response {
     record WrongPosition(long id, long nextPosition) implements Response {}
 
     /**
-     * Events in rising order, whichever way they were read. Size may cut a page short; only an empty page says that
+     * Events in rising order, whichever way they were read. Size may cut a page short; only its bounds or an empty page say that
      * there is nothing more in that direction. A forward read of events that are gone starts at the first that is kept.
      */
-    record Page(long id, long firstPosition, EventBlock events) implements Response {}
+    record Page(
+            long id,
+            long firstPosition,
+            EventBlock events,
+            @Nullable Bounds bounds) implements Response {
+        public Page(long id, long firstPosition, EventBlock events) {
+            this(id, firstPosition, events, null);
+        }
+    }
+
+    /** When a page was read, its stream kept the events from the first position up to the end, which is that of an append. */
+    record Bounds(long firstKept, long end) {
+        /** How many of those lie beyond a page, in the direction of its read. */
+        public long countBeyond(Page page, boolean backward) {
+            return backward
+                    ? page.firstPosition() - firstKept
+                    : end - page.firstPosition() - page.events().count();
+        }
+    }
 
     /**
      * The tail is open, and its next delivery will start at this position. That is beyond the one asked for only if the

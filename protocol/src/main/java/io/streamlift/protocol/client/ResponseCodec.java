@@ -21,6 +21,7 @@ final class ResponseCodec {
     private static final int APPENDED = 1;
     private static final int WRONG_POSITION = 2;
     private static final int PAGE = 3;
+    private static final int PAGE_WITH_BOUNDS = 124;
     private static final int SUBSCRIBED = 4;
     private static final int DELIVERY = 5;
     private static final int REDIRECT = 6;
@@ -64,10 +65,15 @@ final class ResponseCodec {
             out.varint(delivery.firstPosition());
             delivery.events().write(out);
         } else if (response instanceof Response.Page page) {
-            writeHead(PAGE, response, out);
+            Response.Bounds bounds = page.bounds();
+            writeHead(bounds == null ? PAGE : PAGE_WITH_BOUNDS, response, out);
             // An empty page has no first position, so whatever stands there must not stop it from being sent.
             out.varint(page.events().count() == 0 ? Math.max(0, page.firstPosition()) : page.firstPosition());
             page.events().write(out);
+            if (bounds != null) {
+                out.varint(bounds.firstKept());
+                out.varint(bounds.end());
+            }
         } else if (response instanceof Response.WrongPosition wrong) {
             writeHead(WRONG_POSITION, response, out);
             out.varint(wrong.nextPosition());
@@ -210,6 +216,9 @@ final class ResponseCodec {
             case APPENDED -> new Response.Appended(id, in.varlong(), in.varlong());
             case WRONG_POSITION -> new Response.WrongPosition(id, in.varlong());
             case PAGE -> new Response.Page(id, in.varlong(), EventBlock.read(in));
+            case PAGE_WITH_BOUNDS ->
+                new Response.Page(
+                        id, in.varlong(), EventBlock.read(in), new Response.Bounds(in.varlong(), in.varlong()));
             case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in), in.varlong());
             case DELIVERY -> new Response.Delivery(id, in.varlong(), EventBlock.read(in));
             case REDIRECT ->

@@ -2,6 +2,7 @@ package io.streamlift.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.streamlift.client.ReadPage;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ final class Gathering {
 
     /** Reads as the Java client does. */
     interface Source {
-        CompletableFuture<List<StoredEvent>> read(long from, int limit, int maxBytes);
+        CompletableFuture<ReadPage> read(long from, int limit, int maxBytes);
     }
 
     /** It is cut short if it has fewer events than the limit, though more may follow. */
@@ -32,7 +33,7 @@ final class Gathering {
     private final int limit;
     private final boolean backward;
     private final List<StoredEvent> events = new ArrayList<>();
-    private long heldBytes;
+    private long gatheredBytes;
 
     Gathering(Traffic traffic, Budget.Share connection, Source source, int limit, boolean backward) {
         this.traffic = traffic;
@@ -45,10 +46,10 @@ final class Gathering {
 
     CompletableFuture<Page> from(long position) {
         int share = Math.ceilDiv(UNCOUNTED_BYTES, traffic.reads.incrementAndGet());
-        int stepBytes = (int) Math.min(share, MAX_BYTES - heldBytes);
+        int stepBytes = (int) Math.min(share, MAX_BYTES - gatheredBytes);
         return source.read(position, limit - events.size(), stepBytes)
                 .whenComplete((_, _) -> traffic.reads.decrementAndGet())
-                .thenCompose(step -> take(position, step, stepBytes));
+                .thenCompose(step -> take(position, step));
     }
 
     /** Follows the making of the answer, or its failure. */
@@ -56,11 +57,9 @@ final class Gathering {
         memory.close();
     }
 
-    private CompletableFuture<Page> take(long position, List<StoredEvent> step, int stepBytes) {
-        if (step.isEmpty()) {
-            return finish(false);
-        }
-        if (!events.isEmpty() && step.getFirst().position() != position) {
+    private CompletableFuture<Page> take(long position, ReadPage page) {
+        List<StoredEvent> step = page.events();
+        if (!events.isEmpty() && (step.isEmpty() || step.getFirst().position() != position)) {
             return finish(true); // The events between have just been deleted, and an answer must show no gap.
         }
         long bytes = step.stream().mapToLong(Gathering::mostBytes).sum();
@@ -68,13 +67,14 @@ final class Gathering {
         if (!memory.pin(bytes)) {
             throw ApiException.overloaded();
         }
-        heldBytes += bytes;
+        // Erased events take little memory, but as long to fetch as they did before.
+        gatheredBytes += Math.max(bytes, page.sizeBytes());
         events.addAll(step);
-        long next = step.getLast().position() + (backward ? -1 : 1);
-        if (events.size() == limit || next < 0 || bytes < stepBytes) {
+        if (!page.cutShort()) {
             return finish(false);
         }
-        return heldBytes >= MAX_BYTES ? finish(true) : from(next);
+        long next = step.getLast().position() + (backward ? -1 : 1);
+        return next < 0 || gatheredBytes >= MAX_BYTES ? finish(next >= 0) : from(next);
     }
 
     private CompletableFuture<Page> finish(boolean cutShort) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.streamlift.client.ReadPage;
 import io.streamlift.gateway.sharing.TailMemory;
 import io.streamlift.protocol.budget.HeapPlan;
 import io.streamlift.protocol.stream.Event;
@@ -20,6 +21,7 @@ class GatheringTest {
     private static final Event EVENT = new Event(new UUID(0, 0), "", new byte[0], new byte[1_000], false);
 
     private final Traffic traffic = new Traffic(new TailMemory(32 << 20), HeapPlan.ofThisProcess());
+    private int sentBytes = EventBlock.of(List.of(EVENT)).sizeBytes();
     private long end = 50;
     private long goneAfterFirstStep;
     private long firstKept;
@@ -47,6 +49,16 @@ class GatheringTest {
         Gathering.Page page = read(0, 10_000, false);
 
         assertThat(page.events()).hasSizeBetween(3_500, 4_500);
+        assertThat(page.cutShort()).isTrue();
+    }
+
+    @Test
+    void erasedEventsThatFillAStepAreNotTakenForTheEnd() {
+        sentBytes = 100_000;
+
+        Gathering.Page page = read(0, 100, false);
+
+        assertThat(page.events()).hasSizeLessThan(50);
         assertThat(page.cutShort()).isTrue();
     }
 
@@ -84,8 +96,8 @@ class GatheringTest {
     }
 
     /** A client whose node gives one event to a page. */
-    private CompletableFuture<List<StoredEvent>> step(long from, int limit, int maxBytes, boolean backward) {
-        int fits = Math.ceilDiv(maxBytes, EventBlock.of(List.of(EVENT)).sizeBytes());
+    private CompletableFuture<ReadPage> step(long from, int limit, int maxBytes, boolean backward) {
+        int fits = Math.ceilDiv(maxBytes, sentBytes);
         List<StoredEvent> events = new ArrayList<>();
         for (long at = Math.max(from, firstKept);
                 at >= 0 && at < end && events.size() < Math.min(limit, fits);
@@ -93,6 +105,9 @@ class GatheringTest {
             events.add(new StoredEvent(at, 0, EVENT));
         }
         firstKept = goneAfterFirstStep;
-        return completedFuture(events);
+        long last = backward ? 0 : end - 1;
+        boolean cutShort =
+                !events.isEmpty() && events.size() < limit && events.getLast().position() != last;
+        return completedFuture(new ReadPage(events, events.size() * sentBytes, cutShort, null));
     }
 }
