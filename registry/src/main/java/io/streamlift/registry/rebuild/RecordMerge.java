@@ -2,12 +2,14 @@ package io.streamlift.registry.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.rebuild.Inventory;
 import io.streamlift.protocol.rebuild.RegistryExport;
+import io.streamlift.protocol.rebuild.SkippedEpochs;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
@@ -27,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * keeps one entry of each in memory. Modelled in testing/spec/model/rebuild.pml.
  */
 final class RecordMerge {
-    /** Far more changes than a stream can have had since any node last heard of it. */
-    private static final int EPOCHS_SKIPPED = 1 << 20;
-
     private record Held(int node, Inventory.Entry entry) {}
 
     /** The next entry of one listing. */
@@ -142,19 +141,18 @@ final class RecordMerge {
 
     /** A lost stream may be recovered from a directory that turns up later, and must then begin above every ballot in that. */
     private StreamRecord pastMissingEpochs(StreamRecord record) {
-        return Quorums.isLost(record.quorum(), id -> !roster.goesOn(id))
-                ? new StreamRecord(
-                        record.epoch() + EPOCHS_SKIPPED,
-                        record.quorum(),
-                        record.next(),
-                        record.retention(),
-                        record.recovery())
-                : record;
+        return Quorums.isLost(record.quorum(), id -> !roster.goesOn(id)) ? SkippedEpochs.skip(record) : record;
     }
 
     private RebuildStep.Stream rebuilt(
             StreamName stream, StreamRecord record, List<Held> copies, RegistryExport.@Nullable Entry exported) {
-        int owedFactor = exported != null && exported.record().quorum().equals(record.quorum()) ? exported.factor() : 0;
+        int owedFactor = exported != null && exported.record().quorum().equals(record.quorum())
+                ? exported.factor()
+                : copies.stream()
+                        .filter(copy -> record.quorum().contains(copy.node)
+                                && copy.entry.record().quorum().equals(record.quorum()))
+                        .mapToInt(copy -> copy.entry.owedFactor())
+                        .reduce(0, Math::max);
         NodeList leftOn = NodeList.EMPTY;
         for (Held copy : copies) {
             StreamRecord own = copy.entry.record();
@@ -174,6 +172,10 @@ final class RecordMerge {
                 stream,
                 record,
                 owedFactor > record.factor() ? owedFactor : 0,
+                record.factor() < Limits.MAX_FACTOR
+                        && copies.stream()
+                                .anyMatch(copy -> copy.entry.awaitsStayers()
+                                        && record.quorum().contains(copy.node)),
                 leftOn,
                 leftOn.filter(roster::wasExcluded),
                 exported == null ? null : metadataOf(exported, record.retention()));
