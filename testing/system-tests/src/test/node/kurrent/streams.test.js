@@ -204,3 +204,19 @@ test("what is not served says so, and costs the client nothing else", async () =
   await client.appendToStream("bystander", numbered(0, 1));
   await eventually("the subscription is still served", () => heard.events.length);
 });
+
+test("an append that cannot be read fails alone in its BatchAppend", async () => {
+  const good = (n) => client.appendToStream(`beside-bad/${n}`, numbered(0, 1));
+  const halfAnEmoji = jsonEvent({ type: "reacted 😀".slice(0, 9), data: {} });
+  const outcomes = await Promise.allSettled([
+    good(0),
+    client.appendToStream("beside-bad/type", halfAnEmoji),
+    good(1),
+    client.appendToStream("n".repeat(40_000), numbered(0, 1)),
+    good(2),
+  ]);
+  assert.deepEqual(
+    outcomes.map(({ status }) => status),
+    ["fulfilled", "rejected", "fulfilled", "rejected", "fulfilled"],
+  );
+});

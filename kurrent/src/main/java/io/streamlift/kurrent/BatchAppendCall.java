@@ -114,7 +114,7 @@ final class BatchAppendCall implements Receiver {
     @Override
     public void message(byte[] encoded) throws InvalidProtocolBufferException {
         EventsMessage message = new EventsMessage(encoded, BatchPart.EVENTS_FIELD_NUMBER);
-        BatchPart part = message.rest(BatchPart.parser());
+        BatchPart part = message.restThatFits(BatchPart.parser());
         UUID id = Wire.id(part.getAppend());
         Member begun = arriving.remove(id);
         Member append = begun == null ? begin(part) : begun;

@@ -19,12 +19,13 @@ final class EventsMessage {
 
     private static final int MAX_ID_BYTES = 128;
 
-    /** Far more than any valid target, so that a name that is too long fails only its own append. */
+    /** Far more than any valid target. */
     private static final int MAX_REST_BYTES = 32 << 10;
 
     private final byte[] encoded;
     private final int eventTag;
     private boolean hasEvents;
+    private boolean isRestTooLarge;
 
     EventsMessage(byte[] encoded, int eventsField) {
         this.encoded = encoded;
@@ -33,6 +34,15 @@ final class EventsMessage {
 
     /** The message without its events, whose parts must not be kept: they may hold unknown fields. */
     <T> T rest(Parser<T> parser) throws InvalidProtocolBufferException {
+        T rest = restThatFits(parser);
+        if (isRestTooLarge) {
+            throw restTooLarge();
+        }
+        return rest;
+    }
+
+    /** The same, for a call with other appends. It leaves out fields for which there is no room, and the message then spoils its draft. */
+    <T> T restThatFits(Parser<T> parser) throws InvalidProtocolBufferException {
         ByteArrayOutputStream rest = new ByteArrayOutputStream();
         CodedInputStream in = CodedInputStream.newInstance(encoded);
         try {
@@ -42,7 +52,7 @@ final class EventsMessage {
                 if (tag == eventTag) {
                     hasEvents = true;
                 } else if (rest.size() + in.getTotalBytesRead() - start > MAX_REST_BYTES) {
-                    throw Problem.malformed("beside its events, a message takes " + MAX_REST_BYTES + " bytes at most");
+                    isRestTooLarge = true;
                 } else {
                     rest.write(encoded, start, in.getTotalBytesRead() - start);
                 }
@@ -53,6 +63,10 @@ final class EventsMessage {
         return parser.parseFrom(rest.toByteArray());
     }
 
+    private static Problem restTooLarge() {
+        return Problem.malformed("beside its events, a message takes " + MAX_REST_BYTES + " bytes at most");
+    }
+
     /** Known once {@link #rest} has been called. */
     boolean hasEvents() {
         return hasEvents;
@@ -60,6 +74,9 @@ final class EventsMessage {
 
     /** Adds the events one by one, until the draft takes no more. */
     void addEventsTo(Draft draft) throws InvalidProtocolBufferException {
+        if (isRestTooLarge && draft.takesMore()) {
+            draft.spoil(restTooLarge());
+        }
         CodedInputStream in = CodedInputStream.newInstance(encoded);
         try {
             while (!in.isAtEnd() && draft.takesMore()) {
@@ -71,17 +88,26 @@ final class EventsMessage {
                 int length = in.readRawVarint32();
                 int start = in.getTotalBytesRead();
                 in.skipRawBytes(length);
-                if (length > Limits.MAX_APPEND_BYTES) {
-                    draft.spoil(Draft.tooLarge());
-                } else if (!isPlain(start, length)) {
-                    draft.spoil(Problem.malformed(
-                            "an event has a UUID, no groups, and " + MAX_EVENT_FIELDS + " fields at most"));
-                } else {
-                    draft.add(NewEvent.parser().parseFrom(encoded, start, length));
-                }
+                addEvent(draft, start, length);
             }
         } catch (IOException e) {
             throw new InvalidProtocolBufferException(e);
+        }
+    }
+
+    /** A fault inside an event, such as a type that is not UTF-8, leaves the rest of the call readable. */
+    private void addEvent(Draft draft, int start, int length) {
+        try {
+            if (length > Limits.MAX_APPEND_BYTES) {
+                draft.spoil(Draft.tooLarge());
+            } else if (!isPlain(start, length)) {
+                draft.spoil(Problem.malformed(
+                        "an event has a UUID, no groups, and " + MAX_EVENT_FIELDS + " fields at most"));
+            } else {
+                draft.add(NewEvent.parser().parseFrom(encoded, start, length));
+            }
+        } catch (IOException e) {
+            draft.spoil(Problem.malformed("an event cannot be read: " + e.getMessage()));
         }
     }
 
