@@ -7,9 +7,6 @@ import type { NewEvent, StoredEvent } from "./types.js";
 const UUID = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i;
 const FIELDS = ["id", "type", "data", "metadata"];
 
-/** `JSON.stringify` would make `{}` or a table of bytes of these. */
-const NOT_JSON = [Map, Set, Promise, ArrayBuffer, Error];
-
 export interface WireEvent {
   position: number;
   id: string;
@@ -32,7 +29,9 @@ export function identified(events: readonly NewEvent[]): (NewEvent & { id: strin
     const id = event.id ?? randomUUID();
     if (typeof id !== "string" || !UUID.test(id)) throw malformed(`an event's id must be a UUID, not ${shown(id)}`);
     allow("string", event.type, "an event's type");
-    return { ...event, id };
+    // A field may be a getter of the event's class, which a spread would leave out.
+    const { type, metadata } = event;
+    return { id, data: event.data, ...(type !== undefined && { type }), ...(metadata !== undefined && { metadata }) };
   });
 }
 
@@ -46,16 +45,51 @@ function contentField(name: string, value: unknown): string {
   if (value instanceof Uint8Array) {
     return `"${name}_base64":"${Buffer.from(value.buffer, value.byteOffset, value.length).toString("base64")}"`;
   }
-  let json;
+  let json, unfit;
   try {
     json = JSON.stringify(value) as string | undefined;
+    unfit = firstUnfit(value);
   } catch (error) {
     throw malformed(`an event's ${name} cannot be written as JSON: ${String(error)}`);
   }
-  if (json === undefined || ArrayBuffer.isView(value) || NOT_JSON.some((kind) => value instanceof kind)) {
-    throw malformed(`an event's ${name} must be a Uint8Array or fit for JSON, unlike ${shown(value)}`);
+  if (json === undefined || unfit) {
+    const where = unfit?.path ? ` at ${name}${unfit.path}` : "";
+    throw malformed(`an event's ${name} must be a Uint8Array or fit for JSON, unlike ${shown(unfit?.value)}${where}`);
   }
   return `"${name}":${json}`;
+}
+
+interface Unfit {
+  value: unknown;
+  path: string;
+}
+
+/** A part of a value without cycles that `JSON.stringify` would drop, or turn into `null`, `{}` or a table of bytes. */
+function firstUnfit(value: unknown): Unfit | undefined {
+  if (value === null || typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) return;
+  if (typeof value !== "object" || ArrayBuffer.isView(value)) return { value, path: "" };
+  if (value instanceof Date) return Number.isNaN(value.getTime()) ? { value, path: "" } : undefined;
+  const { toJSON } = value as { toJSON?: unknown };
+  const written: unknown = typeof toJSON === "function" ? toJSON.call(value) : value;
+  return written === value ? firstUnfitIn(value) : firstUnfit(written);
+}
+
+function firstUnfitIn(value: object): Unfit | undefined {
+  if (Array.isArray(value)) {
+    for (let index = 0; index < value.length; index++) {
+      const unfit = firstUnfit(value[index]);
+      if (unfit) return { ...unfit, path: `[${index}]${unfit.path}` };
+    }
+    return;
+  }
+  // Every built-in class that keeps its content elsewhere than in properties, such as Map, has another tag.
+  if (Object.prototype.toString.call(value) !== "[object Object]") return { value, path: "" };
+  for (const [key, part] of Object.entries(value)) {
+    // A property that is left out reads as undefined too.
+    const unfit = part === undefined ? undefined : firstUnfit(part);
+    if (unfit) return { ...unfit, path: `.${key}${unfit.path}` };
+  }
+  return;
 }
 
 export function decode<Data>(wire: WireEvent): StoredEvent<Data> {

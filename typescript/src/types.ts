@@ -28,9 +28,9 @@ export interface NewEvent {
   /** A UUID. The client makes one if there is none. */
   id?: string | undefined;
   type?: string | undefined;
-  /** A `Uint8Array` is stored as it is, and anything else as `JSON.stringify` writes it. */
+  /** A `Uint8Array` is stored as it is, and anything else as `JSON.stringify` writes it, unless that would lose a part. */
   data: unknown;
-  /** Like `data`. */
+  /** Like `data`, but `null` is the same as none. */
   metadata?: unknown;
 }
 

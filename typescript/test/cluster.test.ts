@@ -34,6 +34,35 @@ test("names, JSON and bytes come back as they were written", async () => {
   }
 });
 
+test("metadata that is given as bytes comes back as bytes, though it could be read as JSON", async () => {
+  const given = ["1234567890123456789", '{"a":1}', "null", "", "x"].map((text) => Buffer.from(text));
+  const fromAClass = new (class {
+    data = 0;
+    get metadata() {
+      return { a: 1 };
+    }
+  })();
+  await client.append("bytes", [...given.map((metadata) => ({ data: 0, metadata })), fromAClass]);
+  assert.deepEqual(
+    (await client.read("bytes")).map(({ metadata }) => metadata),
+    [...given, { a: 1 }],
+  );
+});
+
+test("a scan that a limit or a truncation overtakes fails, and one of a growing stream ends", async () => {
+  await client.append("scanned", numbered(6));
+  const grown = [];
+  for await (const { position } of client.scan("scanned", { pageSize: 2 })) {
+    if (grown.push(position) < 20) await client.append("scanned", numbered(1));
+  }
+  assert.deepEqual(grown, range(6));
+
+  const scan = client.scan("scanned", { pageSize: 1 });
+  await scan.next();
+  await client.truncate("scanned", 12);
+  await assert.rejects(scan.next(), { code: "overtaken" });
+});
+
 test("a repeated append is stored once, and a conditional one only in its place", async () => {
   const events = [{ id: crypto.randomUUID(), data: 1 }];
   assert.deepEqual(await client.append("once", events), await client.append("once", events));

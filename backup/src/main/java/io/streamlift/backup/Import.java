@@ -263,7 +263,7 @@ public final class Import {
     }
 
     private static Event withId(Event event, UUID id) {
-        return new Event(id, event.type(), event.metadata(), event.data(), event.json());
+        return new Event(id, event.type(), event.metadata(), event.data(), event.json(), event.binaryMetadata());
     }
 
     private static EventBlock pageOf(List<EventBlock> events) {

@@ -44,6 +44,9 @@ public final class EventBlock {
     /** How far a marked event moves {@link #FIRST_RELEASE_FLAGS} up. */
     private static final int MOVED_BITS = 3;
 
+    /** Only an event without a mark has this. Earlier releases ignore it, and their leaders clear it. A retry need not agree in it. */
+    private static final int BINARY_METADATA_FLAG = 64 << 24;
+
     private static final int LENGTHS = JSON_FLAG - 1;
 
     private final byte[] bytes;
@@ -72,7 +75,10 @@ public final class EventBlock {
                     Limits.MAX_EVENT_BYTES);
             out.uuid(event.id());
             out.fixed64(0);
-            out.fixed32((event.json() ? JSON_FLAG : 0) | type.length << 16 | event.metadata().length);
+            out.fixed32((event.json() ? JSON_FLAG : 0)
+                    | (event.binaryMetadata() ? BINARY_METADATA_FLAG : 0)
+                    | type.length << 16
+                    | event.metadata().length);
             out.fixed32(event.data().length);
             out.raw(type, 0, type.length);
             out.raw(event.metadata(), 0, event.metadata().length);
@@ -319,7 +325,8 @@ public final class EventBlock {
     /** The lengths, and the flags that a writer decides. A mark counts only on an erasure or an erased event. */
     private int shapeAsSent(int offset) {
         boolean marked = isErased(offset) || erasedBy(offset, Long.MAX_VALUE).length > 0;
-        return (Bytes.getInt(bytes, offset + SHAPE) & (LENGTHS | JSON_FLAG)) | (marked ? MARK : 0);
+        int shape = Bytes.getInt(bytes, offset + SHAPE);
+        return (shape & (LENGTHS | JSON_FLAG)) | (marked ? MARK : shape & BINARY_METADATA_FLAG);
     }
 
     private int metadataAt(int offset) {
@@ -421,7 +428,8 @@ public final class EventBlock {
                 new String(bytes, type, metadata - type, StandardCharsets.UTF_8),
                 Arrays.copyOfRange(bytes, metadata, data),
                 Arrays.copyOfRange(bytes, data, after(offset)),
-                (shape & JSON_FLAG) != 0);
+                (shape & JSON_FLAG) != 0,
+                (shape & BINARY_METADATA_FLAG) != 0 && !isMarked(offset));
     }
 
     private static int skip(byte[] bytes, int start, long events) {

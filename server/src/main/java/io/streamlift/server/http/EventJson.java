@@ -20,13 +20,17 @@ final class EventJson {
         byte[] metadata = null;
         byte[] data = null;
         boolean json = false;
+        boolean binaryMetadata = false;
         in.beginObject("an event");
         for (String field = in.nextField(); field != null; field = in.nextField()) {
             switch (field) {
                 case "id" -> id = in.isNull() ? null : id(in.string());
                 case "type" -> type = in.isNull() ? "" : in.string();
                 case "metadata" -> metadata = in.isNull() ? metadata : once(field, metadata, in.anyValue());
-                case "metadata_base64" -> metadata = once("metadata", metadata, in.base64());
+                case "metadata_base64" -> {
+                    metadata = once("metadata", metadata, in.base64());
+                    binaryMetadata = needsFlag(metadata);
+                }
                 case "data_base64" -> data = once("data", data, in.base64());
                 case "data" -> {
                     data = once(field, data, in.anyValue());
@@ -39,7 +43,17 @@ final class EventJson {
             throw ApiException.malformed("an event needs data or data_base64");
         }
         return new Event(
-                id == null ? UUID.randomUUID() : id, type, metadata == null ? NO_METADATA : metadata, data, json);
+                id == null ? UUID.randomUUID() : id,
+                type,
+                metadata == null ? NO_METADATA : metadata,
+                data,
+                json,
+                binaryMetadata);
+    }
+
+    /** Whether metadata that was given as bytes would otherwise come back as JSON, or not at all. */
+    static boolean needsFlag(byte[] metadata) {
+        return metadata.length == 0 || Arrays.equals(asJson(metadata), metadata);
     }
 
     /** Says whether the data was shown as JSON. */
@@ -52,8 +66,11 @@ final class EventJson {
         if (stored.kind() != StoredEvent.Kind.ORDINARY) {
             out.writeBooleanProperty(stored.erased() ? "erased" : "erasure", true);
         }
-        if (event.metadata().length > 0) {
-            // Nothing records whether metadata was meant as JSON, so it is shown as that only if no byte is lost.
+        if (event.binaryMetadata()) {
+            writeContent("metadata", event.metadata(), null, out);
+        } else if (event.metadata().length > 0) {
+            // The other APIs do not say whether metadata is meant as JSON, so it is shown as that only if no byte is
+            // lost.
             byte[] json = asJson(event.metadata());
             writeContent("metadata", event.metadata(), Arrays.equals(json, event.metadata()) ? json : null, out);
         }

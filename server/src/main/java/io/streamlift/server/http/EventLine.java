@@ -56,7 +56,7 @@ public final class EventLine {
                 out.writeStringProperty("stored_at", Times.format(storedMillis));
             }
             // A field that is null counts as absent.
-            if (Arrays.equals(event.metadata(), NULL)) {
+            if (Arrays.equals(event.metadata(), NULL) && !event.binaryMetadata()) {
                 out.writeStringProperty("metadata_base64", Base64.getEncoder().encodeToString(NULL));
             }
         });
@@ -90,7 +90,15 @@ public final class EventLine {
         if (json != null && !isJson) {
             throw ApiException.malformed("data is always JSON; give data_base64 for other bytes");
         }
-        Event event = new Event(id, type, exactMetadata != null ? exactMetadata : metadata, data, isJson);
+        // An export gives JSON's null in both fields, and a table may have an empty text in a column that a row does
+        // not use.
+        boolean binaryMetadata = exactMetadata != null
+                && metadata.length == 0
+                && exactMetadata.length > 0
+                && !Arrays.equals(exactMetadata, NULL)
+                && EventJson.needsFlag(exactMetadata);
+        Event event =
+                new Event(id, type, exactMetadata != null ? exactMetadata : metadata, data, isJson, binaryMetadata);
         return new Parsed(stream, new StoredEvent(position, timeMillis, event, kindOf(event)), hasId, storedMillis);
     }
 
