@@ -141,6 +141,10 @@ final class ApiException extends RuntimeException {
         };
     }
 
+    boolean isLost() {
+        return code.equals("lost");
+    }
+
     Reply.Whole toReply() {
         return new Reply.Whole(status, Json.CONTENT_TYPE, headers, Json.object(this::writeFields));
     }

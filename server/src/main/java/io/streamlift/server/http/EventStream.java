@@ -22,6 +22,9 @@ final class EventStream implements TailListener {
 
     private static final int MAX_RETRY_MILLIS = 3_000;
 
+    /** A reader that is told "lost" should close its tail. One that does not comes back with the same id, so that must be rare. */
+    private static final int LOST_RETRY_MILLIS = 600_000;
+
     private static final Pattern EVENTS_URI = Pattern.compile("/v1/streams/[^/?]+/events(\\?.*)?");
 
     private final SseResponse response;
@@ -51,7 +54,15 @@ final class EventStream implements TailListener {
      * but gives up for good at any status other than 200.
      */
     static Reply.Whole endingAtOnce(Reply.Whole refusal) {
-        int retryMillis = ThreadLocalRandom.current().nextInt(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+        return endingAtOnce(refusal, ThreadLocalRandom.current().nextInt(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS));
+    }
+
+    /** An EventSource can read nothing of an answer with another status, so it would stop without knowing why. */
+    static Reply.Whole endingAsLost(Reply.Whole loss) {
+        return endingAtOnce(loss, LOST_RETRY_MILLIS);
+    }
+
+    private static Reply.Whole endingAtOnce(Reply.Whole refusal, int retryMillis) {
         return Reply.ok(
                 SseText.CONTENT_TYPE, SseText.message("retry: " + retryMillis + "\nevent: error", refusal.body()));
     }

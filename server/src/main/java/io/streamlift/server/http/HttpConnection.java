@@ -406,6 +406,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 yield ApiException.internal();
             }
         };
-        return error.toReply();
+        return error.isLost() && EventStream.isAskedFor(request)
+                ? EventStream.endingAsLost(error.toReply())
+                : error.toReply();
     }
 }

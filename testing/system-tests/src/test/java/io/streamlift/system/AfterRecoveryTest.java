@@ -15,6 +15,9 @@ import org.junit.jupiter.api.Timeout;
 /** What an operator and the subscribers meet after two of three nodes have been lost and their disks salvaged. */
 @Timeout(180)
 class AfterRecoveryTest {
+    /** What {@link #resume} gives for a tail that ends with the error "lost", which has that status in other answers. */
+    private static final String LOST = "410";
+
     @Test
     void streamsGetTheirFactorBackAndTailsAreFencedAtTheCut() throws Exception {
         try (TestCluster cluster = new TestCluster("after-recovery", 3)) {
@@ -60,12 +63,12 @@ class AfterRecoveryTest {
         HttpClient http = HttpClient.newHttpClient();
         try {
             HttpResponse<Stream<String>> response = http.send(request, HttpResponse.BodyHandlers.ofLines());
-            return response.statusCode() == 200
-                    ? response.body()
-                            .filter(line -> line.startsWith("id: "))
-                            .findFirst()
-                            .orElseThrow()
-                    : Integer.toString(response.statusCode());
+            assertThat(response.statusCode()).isEqualTo(200);
+            return response.body()
+                    .map(line -> line.startsWith("data: {\"error\":\"lost\"") ? LOST : line)
+                    .filter(line -> line.startsWith("id: ") || line.equals(LOST))
+                    .findFirst()
+                    .orElseThrow();
         } finally {
             http.shutdownNow();
         }

@@ -121,11 +121,9 @@ class HttpTest {
     void aTailThatResumesAfterAnEventWhichTheStreamLacksIsToldThatItIsLost() throws Exception {
         post(node(0), "/v1/streams/shorter/events", appendAt(0)).expect(200);
 
-        Answer answer = untilCertain(request(node(0), "/v1/streams/shorter/events")
-                .headers("Accept", "text/event-stream", "Last-Event-ID", "1")
-                .timeout(TestCluster.PATIENCE));
-
-        assertThat(answer.expect(410).required("error").asString()).isEqualTo("lost");
+        try (Stream<String> lines = tail(node(0), "/v1/streams/shorter/events", "Last-Event-ID", "1")) {
+            assertThat(String.join("\n", lines.toList())).contains("event: error\ndata: {\"error\":\"lost\"");
+        }
     }
 
     /** Firefox forgets the id of a message without data, and would come back at a later end. */
