@@ -106,7 +106,7 @@ groups:
           action: "Check its disk and processor, or add nodes and run 'streamlift rebalance'."
 
       - alert: StreamliftDiskNearlyFull
-        expr: streamlift_disk_free_bytes / (streamlift_disk_used_bytes + streamlift_disk_free_bytes) < 0.1
+        expr: streamlift_disk_free_bytes / (streamlift_disk_size_bytes or (streamlift_disk_used_bytes + streamlift_disk_free_bytes)) < 0.1
         for: 5m
         labels: { severity: page }
         annotations:

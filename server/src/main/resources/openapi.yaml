@@ -1035,6 +1035,7 @@ components:
               leads: { $ref: "#/components/schemas/Count" }
               used_bytes: { $ref: "#/components/schemas/Count" }
               free_bytes: { $ref: "#/components/schemas/Count" }
+              disk_nearly_full: { type: boolean, description: "Whether its disk is 90% full, counting files that are not the node's." }
               versions: { type: array, items: { type: integer }, description: "The cluster versions that it serves, as of its last start. Empty once it is retired." }
         registry:
           type: array

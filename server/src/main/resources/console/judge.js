@@ -11,7 +11,7 @@ const SLOW_MILLIS = 100;
 
 export const diskShare = (node) => node.used_bytes / Math.max(1, node.used_bytes + node.free_bytes);
 
-export const isNearlyFull = (node) => diskShare(node) >= FULL_SHARE;
+export const isNearlyFull = (node) => node.disk_nearly_full === true || diskShare(node) >= FULL_SHARE;
 
 export const inService = (cluster) => cluster.nodes.filter((node) => node.state !== "retired");
 

@@ -142,6 +142,7 @@ const TROUBLES = {
   "node-5 is recovering from a crash.": ({ cluster }) => (cluster.nodes[4].proven = false),
   "node-6 is catching up.": ({ cluster }) => (cluster.nodes[5].readiness = "catching_up"),
   "400 nodes are nearly full.": ({ cluster }) => cluster.nodes.slice(600).forEach((node) => (node.free_bytes = 1e9)),
+  "node-7 is nearly full.": ({ cluster }) => (cluster.nodes[6].disk_nearly_full = true),
   "The registry is without r3.": ({ cluster }) => (cluster.registry[2].up = false),
   "Wave 7 has finished no stream lately. The upgrade is held up.": (state) =>
     (state.upgraded = (ago) => Math.min(18e6, 18e6 - 10_000 * (ago - 30))),

@@ -35,7 +35,6 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -80,20 +79,6 @@ public final class Main {
             AuditCommand.class,
             BenchCommand.class,
             WorkloadCommand.class);
-
-    /** A request to the registry that gets no answer ends as unknown, but these commands ask for no change. */
-    private static final Set<String> ONLY_ASK = Set.of(
-            "audit",
-            "certs status",
-            "cluster versions",
-            "feed status",
-            "mirror status",
-            "node list",
-            "stream info",
-            "stream list",
-            "token list",
-            "wave list",
-            "wave status");
 
     @Option(
             names = {"-h", "--help"},
@@ -177,10 +162,8 @@ public final class Main {
         } else {
             command.getErr().println("streamlift: " + cause.getMessage());
         }
-        boolean unknown =
-                !ONLY_ASK.contains(command.getCommandSpec().qualifiedName().substring("streamlift ".length()))
-                        && (cause instanceof RegistrySession.Unknown
-                                || (cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN));
+        boolean unknown = cause instanceof RegistrySession.Unknown
+                || (cause instanceof StreamliftException error && error.code() == ErrorCode.UNKNOWN);
         boolean changed = command.getMixins().values().stream()
                 .anyMatch(mixin -> mixin instanceof Target target && target.hasChanged());
         if (unknown) {

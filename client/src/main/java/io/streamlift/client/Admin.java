@@ -33,7 +33,8 @@ import java.util.stream.Collectors;
 
 /**
  * What an operator asks of the registry. A request that it turns down fails with {@link ErrorCode#INVALID} and a
- * sentence to show; one that it never answered, with {@link ErrorCode#UNKNOWN}. To wait for a result, give the future
+ * sentence to show; a change that it never answered, with {@link ErrorCode#UNKNOWN}, and a question with {@link ErrorCode#REFUSED}.
+ * To wait for a result, give the future
  * to {@link BlockingClient#await}.
  */
 public final class Admin {

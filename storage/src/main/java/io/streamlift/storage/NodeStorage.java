@@ -93,4 +93,7 @@ public interface NodeStorage {
 
     /** Bytes left on its disk. Cheap, approximate, and callable from any thread. */
     long freeBytes();
+
+    /** The size of its disk, which may hold other files too. Cheap, and callable from any thread. */
+    long sizeBytes();
 }

@@ -4,6 +4,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.registry.AdminQueries;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.Ticket;
@@ -47,7 +48,7 @@ final class AdminCall extends NodeCall {
 
     @Override
     boolean hasEffect() {
-        return true;
+        return !AdminQueries.onlyAsks(request);
     }
 
     @Override
@@ -82,7 +83,10 @@ final class AdminCall extends NodeCall {
                 take(ticketed.ticket());
             }
             dispatcher.dispatch(this);
-        } else if (inDoubt && !isRemembered() && administered.reply() instanceof RegistryReply.Rejected rejected) {
+        } else if (inDoubt
+                && hasEffect()
+                && !isRemembered()
+                && administered.reply() instanceof RegistryReply.Rejected rejected) {
             fail(ErrorCode.UNKNOWN, rejected.reason() + "; but an earlier attempt may have taken effect");
         } else {
             finish(response);

@@ -191,6 +191,7 @@ public final class Caller {
                     AdminRequest.CountUnreachable _,
                     AdminRequest.CountSavedCopies _,
                     AdminRequest.ListMaintenance _,
+                    AdminRequest.ListNearlyFull _,
                     AdminRequest.ListCertificates _,
                     AdminRequest.GetFeed _,
                     AdminRequest.GetVersions _

@@ -210,6 +210,9 @@ public sealed interface AdminRequest extends RegistryRequest {
     /** Answered {@code Maintenance}. Needs the fourth cluster version. */
     record ListMaintenance() implements AdminRequest {}
 
+    /** Answered {@code NearlyFull}. Needs the fifth cluster version. */
+    record ListNearlyFull() implements AdminRequest {}
+
     /** The operator's word that the process of a retired node has ended, so that no revocation need wait for it. Answered {@code Done}. */
     record ConfirmStopped(int node) implements AdminRequest {}
 

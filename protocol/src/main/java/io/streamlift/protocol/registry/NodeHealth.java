@@ -25,6 +25,7 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param relayed those of {@code unreachable} that it reaches through a third node. It is empty before the fourth cluster version
  * @param savedCopies how many files it keeps of events that streams went on without after a vouch. It is 0 before that version
  * @param demoted whether it leaves the lead to other members, because it is much later than its peers. It is false before that version
+ * @param nearlyFull whether its disk is 90% full, with whatever files. It is false before the fifth cluster version
  */
 public record NodeHealth(
         boolean audited,
@@ -41,13 +42,15 @@ public record NodeHealth(
         PeerCut cut,
         NodeList relayed,
         int savedCopies,
-        boolean demoted) {
+        boolean demoted,
+        boolean nearlyFull) {
     /** Bits of one byte, which in older logs and states is only ever {@code FULL} or 0. */
     private static final int FULL = 1;
 
     private static final int LACKS_TIME = 2;
     private static final int HAS_FOURTH_VERSION_FIELDS = 4;
     private static final int DEMOTED = 8;
+    private static final int NEARLY_FULL = 16;
     private static final int PARTIAL_CUT = 32;
     private static final int ISOLATED = 64;
 
@@ -84,30 +87,41 @@ public record NodeHealth(
                 PeerCut.NONE,
                 NodeList.EMPTY,
                 0,
+                false,
                 false);
     }
 
     public NodeHealth withCut(PeerCut found) {
-        return with(lagging, found, relayed, savedCopies, demoted);
+        return with(lagging, found, relayed, savedCopies, demoted, nearlyFull);
     }
 
     public NodeHealth withLagging(NodeList behind) {
-        return with(behind, cut, relayed, savedCopies, demoted);
+        return with(behind, cut, relayed, savedCopies, demoted, nearlyFull);
     }
 
     public NodeHealth withRelayed(NodeList peers) {
-        return with(lagging, cut, peers, savedCopies, demoted);
+        return with(lagging, cut, peers, savedCopies, demoted, nearlyFull);
     }
 
     public NodeHealth withSavedCopies(int files) {
-        return with(lagging, cut, relayed, files, demoted);
+        return with(lagging, cut, relayed, files, demoted, nearlyFull);
     }
 
     public NodeHealth withDemoted(boolean isDemoted) {
-        return with(lagging, cut, relayed, savedCopies, isDemoted);
+        return with(lagging, cut, relayed, savedCopies, isDemoted, nearlyFull);
     }
 
-    private NodeHealth with(NodeList behind, PeerCut found, NodeList throughRelays, int files, boolean isDemoted) {
+    public NodeHealth withNearlyFull(boolean isNearlyFull) {
+        return with(lagging, cut, relayed, savedCopies, demoted, isNearlyFull);
+    }
+
+    private NodeHealth with(
+            NodeList behind,
+            PeerCut found,
+            NodeList throughRelays,
+            int files,
+            boolean isDemoted,
+            boolean isNearlyFull) {
         return new NodeHealth(
                 audited,
                 uncompared,
@@ -123,7 +137,8 @@ public record NodeHealth(
                 found,
                 throughRelays,
                 files,
-                isDemoted);
+                isDemoted,
+                isNearlyFull);
     }
 
     private static NodeHealth withoutTrouble(boolean audited) {
@@ -165,7 +180,8 @@ public record NodeHealth(
                         .filter(peer ->
                                 !cutOff().contains(peer) && !other.cutOff().contains(peer)),
                 Math.max(savedCopies, other.savedCopies),
-                demoted || other.demoted);
+                demoted || other.demoted,
+                nearlyFull || other.nearlyFull);
     }
 
     public static NodeHealth read(WireReader in) {
@@ -195,7 +211,8 @@ public record NodeHealth(
                         : (flags & PARTIAL_CUT) != 0 ? PeerCut.PARTIAL : PeerCut.NONE,
                 hasMore ? NodeList.read(in) : NodeList.EMPTY,
                 hasMore ? in.varint() : 0,
-                (flags & DEMOTED) != 0);
+                (flags & DEMOTED) != 0,
+                (flags & NEARLY_FULL) != 0);
     }
 
     public void write(WireWriter out) {
@@ -210,6 +227,7 @@ public record NodeHealth(
         out.u8((full ? FULL : 0)
                 | (hasMore ? HAS_FOURTH_VERSION_FIELDS : 0)
                 | (demoted ? DEMOTED : 0)
+                | (nearlyFull ? NEARLY_FULL : 0)
                 | (lacksTime ? LACKS_TIME : 0)
                 | (cut == PeerCut.PARTIAL ? PARTIAL_CUT : 0)
                 | (cut == PeerCut.ISOLATED ? ISOLATED : 0));

@@ -96,6 +96,13 @@ final class ClusterReports {
                 count(StreamCondition.LOST, availability)));
     }
 
+    RegistryReply listNearlyFull() {
+        return new RegistryReply.NearlyFull(NodeList.of(nodes.all().stream()
+                .filter(node -> !node.isRetired() && node.health.nearlyFull())
+                .mapToInt(node -> node.id())
+                .toArray()));
+    }
+
     Unreachable countUnreachable() {
         return new Unreachable(new Availability(nodes, tables.census).countUnreachable());
     }

@@ -51,6 +51,11 @@ final class SlowVolume implements Volume {
     }
 
     @Override
+    public long sizeBytes() {
+        return volume.sizeBytes();
+    }
+
+    @Override
     public long freeBytes() {
         return volume.freeBytes();
     }

@@ -8,7 +8,9 @@ import io.streamlift.feed.GroupStatus;
 import io.streamlift.gateway.access.Caller;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.NodeInfo;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.Standby;
@@ -102,10 +104,19 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     CompletableFuture<Reply> status() {
         CompletableFuture<ClusterReport> reported = admin().report();
         return admin().versions()
-                .thenCompose(versions -> reported.thenCombineAsync(
-                        admin().maintenance(),
-                        (report, maintenance) -> Reply.json(out -> writeCluster(report, versions, maintenance, out)),
-                        request.thread()));
+                .thenCompose(versions -> nearlyFull(versions)
+                        .thenCompose(nearlyFull -> reported.thenCombineAsync(
+                                admin().maintenance(),
+                                (report, maintenance) ->
+                                        Reply.json(out -> writeCluster(report, versions, maintenance, nearlyFull, out)),
+                                request.thread())));
+    }
+
+    private CompletableFuture<NodeList> nearlyFull(ClusterVersions versions) {
+        return versions.cluster() < ClusterVersion.FIFTH
+                ? CompletableFuture.completedFuture(NodeList.EMPTY)
+                : admin().send(new AdminRequest.ListNearlyFull(), RegistryReply.NearlyFull.class)
+                        .thenApply(RegistryReply.NearlyFull::nodes);
     }
 
     CompletableFuture<Reply> beginMaintenance(String node) {
@@ -258,7 +269,11 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
     }
 
     private static void writeCluster(
-            ClusterReport report, ClusterVersions versions, RegistryReply.Maintenance maintenance, JsonGenerator out) {
+            ClusterReport report,
+            ClusterVersions versions,
+            RegistryReply.Maintenance maintenance,
+            NodeList nearlyFull,
+            JsonGenerator out) {
         ClusterStatus status = report.status();
         out.writeStringProperty("cluster", status.cluster().toString());
         out.writeBooleanProperty("healthy", status.isHealthy());
@@ -288,6 +303,8 @@ record ClusterRoutes(StreamliftClient client, ApiRequest request, Caller caller)
         Map<String, VersionRange> ofMembers = byName(versions.members());
         Json.objects(out, "nodes", status.nodes(), (node, to) -> {
             writeNode(node, to);
+            to.writeBooleanProperty(
+                    "disk_nearly_full", nearlyFull.contains(node.info().id()));
             to.writeNumberProperty(
                     "maintenance_seconds_left",
                     maintenance.secondsLeft(node.info().id()));

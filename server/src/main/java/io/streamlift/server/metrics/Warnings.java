@@ -50,7 +50,7 @@ public final class Warnings {
                             + " Move the streams off this disk with 'streamlift node drain'",
                     "No more damage has been met for a minute"),
             new Trouble(
-                    (_, now) -> 9 * of(now, "disk_free_bytes") < of(now, "disk_used_bytes"),
+                    (_, now) -> 10 * of(now, "disk_free_bytes") < of(now, "disk_size_bytes"),
                     "The disk is over 90% full, and this node will soon refuse appends."
                             + " Make room, or add nodes and run 'streamlift rebalance'",
                     "The disk has room again"));

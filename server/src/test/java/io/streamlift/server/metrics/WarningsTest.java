@@ -24,10 +24,19 @@ class WarningsTest {
             0L,
             "history_damaged_total",
             0L,
-            "disk_used_bytes",
-            10L,
+            "disk_size_bytes",
+            100L,
             "disk_free_bytes",
             90L));
+
+    @Test
+    void aDiskThatOtherFilesHaveFilledIsNamed() {
+        figures.putAll(Map.of("disk_used_bytes", 1L, "disk_free_bytes", 8L));
+
+        pass(30);
+
+        assertThat(log).singleElement().asString().startsWith("WARN The disk is over 90% full");
+    }
 
     @Test
     void anHourOfComingAndGoingTakesTwoLines() {

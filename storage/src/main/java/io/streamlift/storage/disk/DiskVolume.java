@@ -54,6 +54,7 @@ final class DiskVolume implements Volume, AutoCloseable {
     private final FileChannel lock;
     private volatile long usedBytes;
     private volatile long freeBytes;
+    private volatile long sizeBytes;
     private volatile long freeMeasuredNanos;
     private long listAgainNanos = System.nanoTime();
 
@@ -109,17 +110,23 @@ final class DiskVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public long sizeBytes() {
+        return sizeBytes;
+    }
+
+    @Override
     public long freeBytes() {
         return freeBytes;
     }
 
-    /** Refreshes the two sizes. The directory's is refreshed less often if it has so many files that this takes long. */
+    /** Refreshes the sizes. The directory's is refreshed less often if it has so many files that this takes long. */
     void measure() {
         long began = System.nanoTime();
         if (began - listAgainNanos >= 0) {
             usedBytes = sizeOf(root.toFile());
             listAgainNanos = began + Math.min(LISTING_SHARE * (System.nanoTime() - began), MAX_LISTING_PAUSE_NANOS);
         }
+        sizeBytes = root.toFile().getTotalSpace();
         measureFree();
     }
 

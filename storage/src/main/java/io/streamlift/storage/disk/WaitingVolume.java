@@ -59,6 +59,11 @@ final class WaitingVolume implements Volume {
 
     /** None while a change waits, since a quota or a lack of inodes does not show in what the file system reports. */
     @Override
+    public long sizeBytes() {
+        return volume.sizeBytes();
+    }
+
+    @Override
     public long freeBytes() {
         return waiting.get() > 0 ? 0 : volume.freeBytes();
     }

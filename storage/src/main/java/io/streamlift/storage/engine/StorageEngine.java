@@ -212,6 +212,11 @@ public final class StorageEngine implements NodeStorage, AutoCloseable {
     }
 
     @Override
+    public long sizeBytes() {
+        return volume.sizeBytes();
+    }
+
+    @Override
     public long freeBytes() {
         return volume.freeBytes();
     }

@@ -19,6 +19,11 @@ public interface Volume {
 
     long freeBytes();
 
+    /** The size of the whole disk. */
+    default long sizeBytes() {
+        return usedBytes() + freeBytes();
+    }
+
     /** Has {@link #freeBytes} measured again, if it is not always exact. */
     default void measureFree() {}
 }

@@ -31,6 +31,7 @@ public final class MemoryDisk implements Volume {
     public static final long AMPLE_BYTES = 1L << 40;
 
     private long capacityBytes = AMPLE_BYTES;
+    private long otherBytes;
     private MemoryFolder folder = new MemoryFolder();
     private MemoryFolder outerFolder = new MemoryFolder();
     private @Nullable StorageEngine engine;
@@ -137,6 +138,16 @@ public final class MemoryDisk implements Volume {
     @Override
     public long usedBytes() {
         return folder.sizeBytes();
+    }
+
+    /** How much the disk holds beside the node's files and the room for them. */
+    public void setOtherBytes(long bytes) {
+        otherBytes = bytes;
+    }
+
+    @Override
+    public long sizeBytes() {
+        return otherBytes + capacityBytes;
     }
 
     @Override

@@ -127,6 +127,28 @@ class CommandOutputTest {
     }
 
     @Test
+    void aQuestionThatTheRegistryDoesNotAnswerHasChangedNothing() {
+        cluster.local.registry().forEach(LocalProcess::pause);
+        try {
+            for (String question : List.of(
+                    "node list",
+                    "registry members",
+                    "node safe-to-restart node-1",
+                    "settings",
+                    "stream defaults",
+                    "wave start --all --factor 1 --dry-run",
+                    "stream recover --all",
+                    "export -")) {
+                Cli asked = Cli.run(question + " --timeout 2 --dir " + cluster.local.dir());
+                assertThat(asked.exitCode()).as(question + ": " + asked).isEqualTo(1);
+                assertThat(asked.err()).doesNotContain("may have been made");
+            }
+        } finally {
+            cluster.local.registry().forEach(LocalProcess::resume);
+        }
+    }
+
+    @Test
     void aCommandThatFailsAfterItsFirstChangeDoesNotDenyIt() {
         assertThat(cluster.cli("settings --grace-seconds -1").exitCode()).isEqualTo(1);
 

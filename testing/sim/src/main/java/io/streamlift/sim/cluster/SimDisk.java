@@ -102,6 +102,10 @@ public final class SimDisk {
         setCapacity(MemoryDisk.AMPLE_BYTES);
     }
 
+    public void setOtherBytes(long bytes) {
+        contents.setOtherBytes(bytes);
+    }
+
     public void setCapacity(long bytes) {
         contents.setCapacity(bytes);
     }
