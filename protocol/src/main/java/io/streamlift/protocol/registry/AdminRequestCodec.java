@@ -212,7 +212,7 @@ final class AdminRequestCodec {
                     out.string(set.node());
                     out.fixed64(set.millis());
                 });
-        codec.add(124, AdminRequest.ListNearlyFull.class, in -> new AdminRequest.ListNearlyFull(), (list, out) -> {});
+        codec.add(213, AdminRequest.ListNearlyFull.class, in -> new AdminRequest.ListNearlyFull(), (list, out) -> {});
         codec.add(104, AdminRequest.ListMaintenance.class, in -> new AdminRequest.ListMaintenance(), (list, out) -> {});
         codec.add(170, Undrain.class, in -> new Undrain(in.string()), (undrain, out) -> out.string(undrain.node()));
         codec.add(57, Rebalance.class, in -> new Rebalance(in.uuid(), in.fixed64()), (rebalance, out) -> {
