@@ -212,7 +212,10 @@ public final class StreamliftClient implements AutoCloseable {
 
     /** The same, from a stored checkpoint. Unlike a position, that tells whether the stream still has the events that the caller had. */
     public Subscription resume(String stream, Checkpoint from, boolean create, SubscriptionListener listener) {
-        return subscribe(stream, from.nextPosition(), true, from.recoveryEpoch(), from.lastEvent(), create, listener);
+        return from.isAwaited()
+                ? subscribe(stream, from.nextPosition(), create, listener)
+                : subscribe(
+                        stream, from.nextPosition(), true, from.recoveryEpoch(), from.lastEvent(), create, listener);
     }
 
     private Subscription subscribe(
@@ -227,7 +230,7 @@ public final class StreamliftClient implements AutoCloseable {
         if (from < END) {
             throw new StreamliftException(ErrorCode.INVALID, "a subscription cannot start at " + from);
         }
-        Subscription subscription = new Subscription(laneOf(name).loop, listener);
+        Subscription subscription = new Subscription(laneOf(name), listener);
         subscription.start(
                 name,
                 from,
@@ -564,6 +567,16 @@ public final class StreamliftClient implements AutoCloseable {
     }
 
     private CompletableFuture<List<StoredEvent>> read(String stream, long from, int limit, boolean backward) {
+        return read(stream, from, limit, backward, answer -> Answers.toEvents(answer, backward));
+    }
+
+    CompletableFuture<ReadPage> readPage(String stream, long from, int limit, boolean backward) {
+        return read(
+                stream, from, limit, backward, answer -> ReadPage.of(answer, limit, backward, options.maxReadBytes()));
+    }
+
+    private <T> CompletableFuture<T> read(
+            String stream, long from, int limit, boolean backward, Function<Response, T> meaning) {
         if (limit < 1 || from < (backward ? END : 0)) {
             return CompletableFuture.failedFuture(
                     new StreamliftException(ErrorCode.INVALID, "cannot read " + limit + " events from " + from));
@@ -579,7 +592,7 @@ public final class StreamliftClient implements AutoCloseable {
                                 consent,
                                 user,
                                 (core, timeout, to) -> core.read(name, from, limit, backward, maxBytes, timeout, to),
-                                answer -> Answers.toEvents(answer, backward)));
+                                meaning));
     }
 
     /** A record can list a node that has joined so lately that the others have yet to hear of it. */
