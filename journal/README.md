@@ -30,6 +30,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Making a delayed deletion harmless](conditions-over-http.md)
 - [Getting streams back from a disk that was set aside](salvage.md)
 - [What a forced recovery leaves behind](recovering-streams.md)
+- [Which members have everything after an exclusion](which-quorum-has-everything.md)
+- [What a stream is owed](owed-factor.md)
+- [A group's identity](group-identity.md)
 
 ## Upgrades and backups
 
@@ -40,6 +43,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Backup and restore](backup.md)
 - [Backups in a bucket](backups-in-buckets.md)
 - [A mirror to a standby cluster](mirror.md)
+- [The modes of a stream](stream-modes.md)
+- [The evidence for a mirror's lag](mirror-evidence.md)
+- [A mirror's steps on a standby](mirror-steps.md)
 
 ## Speed
 
@@ -82,6 +88,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A store that holds a year of history](compressed-blocks.md)
 - [Loading a cold replica](cold-loads.md), and [the journal at saturation](journal-at-saturation.md)
 - [Surviving a flipped bit in history](damaged-history.md)
+- [The evidence for a wipe](wipe-evidence.md)
+- [Recurring work, and advice](recurring-work.md)
 
 ## The registry
 
@@ -99,6 +107,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Starting without the witnesses](starting-without-witnesses.md)
 - [The operator vouches for the disks](vouching.md)
 - [A vouch excludes the absent members](vouch-excludes-absent-members.md)
+- [Where the registry steps around Ratis, and whether that is safe](ratis-audit.md)
 
 ## Clients and the process
 
@@ -136,6 +145,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Sharing a port's connections and memory among callers](port-budgets.md)
 - [The console: where the cluster's append p99 comes from](console.md)
 - [One gateway under HTTP and gRPC](gateway.md)
+- [Checking a tail's start](checked-starts.md)
+- [Who says where a read ends](ends-of-reads.md)
 
 ## Checking
 
@@ -166,6 +177,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Where the time goes at full size](where-the-time-goes.md)
 - [A wave on 1,000 nodes](a-thousand-nodes.md)
 - [The main job of 0.4.0 on separate machines](last-run-on-machines.md)
+- [Five losses that the manual admits, looked at again](losses-that-stay.md)
 
 ## Past runs
 

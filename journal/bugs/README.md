@@ -521,3 +521,111 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [Moves that could not advance filled a node's places](stuck-moves-fill-their-places.md)
 - [A wipe forgot a copy that came while it waited](copy-between-the-surveys-of-a-wipe.md)
 - [Two nodes stayed apart on a sound network](link-that-never-opened.md)
+- [An entry of the audit trail was lost if its node stopped first](audit-entry-dies-with-its-node.md)
+- [A retry after a restore revived an event that had overtaken the backup](backup-forgets-overtaken-ids.md)
+- [A backup succeeded at a path where no command found it](backup-where-no-listing-shows-it.md)
+- [A cancelled wave left streams at two replicas, or kept repair from them](cancelled-wave-takes-the-owed-factor.md)
+- [The chat guide's move to the same channel deleted the message](chat-guides-move-deletes.md)
+- [The console called a nearly full disk well](console-calls-a-nearly-full-disk-well.md)
+- [A copy of long-deleted events made the wiped time false](copy-of-long-deleted-events.md)
+- [A dead node's streams held up the whole feed](dead-streams-hold-up-the-feed.md)
+- [Deleted events stayed in a chunk that also held a kept one](deleted-events-stay-in-their-chunk.md)
+- [A diverged stream took no erasures](diverged-stream-took-no-erasures.md)
+- [An erased event kept a hash of its data](erased-event-keeps-a-hash.md)
+- [New content under an erased event's id was acknowledged and dropped](erased-id-swallows-new-content.md)
+- [Answered erasures and deletions were missing from the audit trail](erasures-missing-from-the-audit-trail.md)
+- [An expired token worked on a node whose clock was slow](expired-token-works-under-a-slow-clock.md)
+- [A false vouch took notices from the feed, and a group never got their events](false-vouch-takes-the-feeds-notices.md)
+- [One wrong clock at a backup or a restore brought expired events back](fast-clock-at-a-backup-revives-events.md)
+- [The audit trail did not say who had finalized an upgrade](finalize-is-audited-without-its-caller.md)
+- [`cluster finalize` succeeded although no server had been upgraded](finalize-succeeded-with-no-server-upgraded.md)
+- [A tail's first checkpoint was a bare position](first-checkpoint-of-a-tail-is-bare.md)
+- [The first leader of a registry never caught up](first-registry-leader-never-catches-up.md)
+- [A forged checkpoint made a node send another tenant's events](forged-checkpoint-reads-other-tenants.md)
+- [Forwarding a batch erased another stream's events](forwarded-block-erases.md)
+- [A frozen bucket held a command for seven minutes](frozen-bucket-holds-a-command.md)
+- [A full disk emptied a member's vote, its identity and a node's list of members](full-disk-empties-small-files.md)
+- [A full standby took no deletions](full-standby-took-no-deletions.md)
+- [A group silently began again at the end, or shared its events with a deleted one](group-begins-again-at-the-end.md)
+- [A group silently missed events after a promotion](group-misses-events-after-a-promotion.md)
+- [A group's token could end a node through the metrics](group-token-kills-nodes-through-the-metrics.md)
+- [The status did not count a half-restored stream](half-restored-stream-is-not-counted.md)
+- [A backup and an export took a half-restored stream for a whole one](half-restored-stream-passes-for-whole.md)
+- [A held-up event expired late if its sender was never heard again](held-up-event-outlives-its-sender.md)
+- [An import erased the wrong event](import-erases-an-event-it-was-not-given.md)
+- [An import expired the young events before it](import-expired-the-events-before-it.md)
+- [An imported erasure left no entry in the audit trail](imported-erasure-is-not-audited.md)
+- [A tenant's wave left a prefix that broke every later backup](impossible-prefix-breaks-backups.md)
+- [The feed's and the mirror's streams kept the factor that they were born with](internal-streams-never-grow.md)
+- [A restore mixed the parts of different runs](killed-run-hides-parts-out-of-step.md)
+- [A dead group's lag fell to zero](lag-of-a-dead-group-falls-to-zero.md)
+- [A node that had missed an erasure said that it was wiped](lagging-node-says-it-is-wiped.md)
+- [Tails that were catching up starved their token's requests](limited-tails-starve-their-tokens-requests.md)
+- [A worker whose token had a limit of bytes never caught up](limited-worker-never-catches-up.md)
+- [A lost stream kept one of its members "catching up"](lost-stream-keeps-a-node-unready.md)
+- [A tail that was lost as it opened told an EventSource nothing](lost-tail-tells-an-event-source-nothing.md)
+- [A registry member did not say that its disk was full](member-does-not-say-that-its-disk-is-full.md)
+- [A mend put erased content back on a wiped node](mend-brings-erased-content-back.md)
+- [Metadata that was given as bytes came back as JSON](metadata-bytes-come-back-as-json.md)
+- [The metrics named other tenants' groups](metrics-name-other-tenants-groups.md)
+- [A standby's new streams kept a low factor after it had grown](mirror-kept-a-low-factor.md)
+- [The mirror's lag left out news that had not reached the feed](mirror-lag-left-out-uncollected-news.md)
+- [The mirror recorded expired events as deleted](mirror-recorded-expired-events-as-deleted.md)
+- [A first copy stalled beside a dead node, or ran out of memory](mirror-stalled-or-ran-out-of-memory.md)
+- [`mirror status` did not see what the standby had lost](mirror-status-missed-the-standbys-losses.md)
+- [The mirror stopped saving tokens, and nothing but its log said so](mirror-stopped-saving-tokens.md)
+- [The mirror took a half-restored stream for a whole one](mirror-took-a-half-restored-stream-for-whole.md)
+- [A mirror waited for ever for a cluster that had been replaced](mirror-waited-for-a-replaced-cluster.md)
+- [Mirrored events got wrong ages](mirrored-events-got-wrong-ages.md)
+- [A new group from the start was told that it had fallen behind](new-group-from-the-start-falls-behind.md)
+- [A new registry leader overwrote its own committed entries](new-registry-leader-cuts-its-own-log.md)
+- [One bad gRPC append failed the others of its call](one-bad-grpc-append-fails-the-others.md)
+- [One erasure by the TypeScript client was recorded many times](one-erase-call-is-recorded-many-times.md)
+- [One unavailable partition stopped all of the feed](one-unavailable-partition-stops-all.md)
+- [A run that overlapped a full one kept erased content from the prune](overlapping-run-undoes-a-full-backup.md)
+- [A paused rebalance kept repair from spreading zones](paused-rebalance-blocks-zones.md)
+- [A paused TypeScript worker kept its partitions for a minute](paused-worker-keeps-its-partitions.md)
+- [A promoted stream refused new appends for minutes](promoted-stream-refused-new-appends.md)
+- [A node was called proven while an exclusion made its replica wait](proven-while-an-exclusion-makes-it-wait.md)
+- [A proxy's page passed for the bucket's answer](proxys-page-passes-for-the-bucket.md)
+- [A question exited as if it had changed something](question-exits-as-if-it-had-changed-something.md)
+- [Reads, scans and heads guessed where a stream ends](reads-guess-where-a-stream-ends.md)
+- [A rebuild or a salvage forgot the factor that a recovered stream was owed](rebuild-forgets-the-owed-factor.md)
+- [A rebuild called a directory whole that lacked a file](rebuild-passes-a-directory-without-a-table.md)
+- [A rebuild would have replayed differently in the next release](rebuild-replays-by-its-build.md)
+- [After a recovery of the standby's mark, subscribers missed events](recovered-mark-skipped-the-promotions-warning.md)
+- [A recovery after a rebuild undid deletions, and applied a lifted limit](recovery-after-a-rebuild-undoes-deletions.md)
+- [A recovery ended a standby's mirroring, or opened a half-restored stream](recovery-drops-a-streams-mode.md)
+- [A recovery filled a hole from an excluded copy](recovery-mixes-two-histories.md)
+- [A registry member hung for 30 s as it stopped](registry-member-hangs-as-it-stops.md)
+- [The registry's election timeouts stayed long for five minutes after an outage](registry-timeouts-stay-long.md)
+- [An operator's certificate could forge the audit trail through a relay](relayed-operator-forges-the-audit-trail.md)
+- [Some restores left no entry in the audit trail](renamed-restore-is-not-audited.md)
+- [A request of over twice a token's limit of bytes never passed](request-waits-behind-its-own-debt.md)
+- [A refused restore left its tokens and defaults on a standby](restore-changes-a-standbys-settings.md)
+- [A restore overwrote a default factor of 1 that the operator had set](restore-overwrites-a-chosen-default.md)
+- [A revoked token worked again after a rebuild or a salvage](revoked-token-works-after-a-rebuild.md)
+- [A rollout of limits reached the feed's and the mirror's own streams](rollout-reaches-internal-streams.md)
+- [A salvage in the middle of a wave showed expired events](salvage-in-mid-wave-shows-expired-events.md)
+- [A salvage on a machine with a slow clock expired young events](salvage-on-a-slow-clock-expires-events.md)
+- [A slow clock made a dead mirror look well](slow-clock-revived-a-dead-mirror.md)
+- [One slow item held up a TypeScript worker's other streams](slow-item-holds-up-other-streams.md)
+- [Three kinds of restore kept no appends out](some-restores-keep-no-appends-out.md)
+- [A recovery at the source deleted the standby's only copy](source-recovery-deleted-the-standbys-copy.md)
+- [A standby deleted events by limits that the source had lifted](standby-deleted-by-lifted-limits.md)
+- [A standby's nodes never stored streams that were deleted for good](standby-nodes-lacked-deleted-records.md)
+- [A standby showed empty streams, and events that nobody had appended](standby-showed-empty-streams-and-stand-ins.md)
+- [One stray stream forbade the feed for ever](stray-stream-forbids-the-feed.md)
+- [A registry leader that committed nothing was never replaced, and its members looked healthy](stuck-registry-leader-stays.md)
+- [A tail that was ahead of a lagging standby was told "lost"](tail-ahead-of-a-standby-was-lost.md)
+- [A tail created a stream that was yet to be restored, and was told "lost"](tail-creates-a-stream-during-its-restore.md)
+- [Tails that were told "lost" filled the leader's heap](tails-told-lost-fill-the-heap.md)
+- [A tenant could forbid the operator's drain and rebalance](tenant-forbids-a-drain.md)
+- [A slow disk stopped a node from freeing space or wiping](trimming-stops-on-a-slow-disk.md)
+- [The TypeScript client dropped parts of an event](typescript-client-drops-parts-of-data.md)
+- [After a true vouch, a stream came back without acknowledged events](vouched-stream-reopens-shorter.md)
+- [A wipe mended damage one chunk at a time](wipe-mends-one-chunk-at-a-time.md)
+- [The wiped time was false after a suspension, or a start on a slow clock](wiped-time-goes-by-one-clock.md)
+- [A worker handled items of partitions that it had lost](worker-handles-partitions-that-it-has-lost.md)
+- [A Java worker on a narrow link never caught up](worker-on-a-narrow-link-never-catches-up.md)
+- [A worker's token was refused after a restore or a promotion](worker-token-is-refused-in-a-later-feed.md)
