@@ -1,7 +1,5 @@
 package io.streamlift.backup;
 
-import static io.streamlift.client.BlockingClient.await;
-
 import io.streamlift.backup.format.Birth;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
@@ -10,8 +8,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
@@ -61,12 +58,10 @@ public final class Export {
     }
 
     public static void run(StreamliftClient client, String prefix, Pacer pacer, Progress progress, Taker taker) {
-        var facts =
-                await(client.admin().send(new AdminRequest.GetBackupFacts(List.of()), RegistryReply.BackupFacts.class));
         new Export(
                         name -> new PacedStream(client.waitingForRoom(), StreamName.of(name), pacer),
                         progress,
-                        Backup.laterOf(System::currentTimeMillis, facts.wallMillis()),
+                        Backup.laterOf(System::currentTimeMillis, Backup.clusterMillis(client)),
                         taker)
                 .run(client.blocking()
                         .list(prefix)
@@ -126,11 +121,19 @@ public final class Export {
                         opened.name,
                         "it was recovered by force while it was exported, so its export may join two histories");
             } else {
-                progress.streamDone();
+                progress.streamEnded(opened.name, shortfallOf(opened.state));
             }
         } catch (StreamliftException e) {
             fail(opened.name, e, written >= 0);
         }
+    }
+
+    /** An export has no records, so an import would take half a stream for the whole. */
+    private static String shortfallOf(Response.Surveyed state) {
+        return switch (state.record().recovery().modeAt(state.nextPosition())) {
+            case StreamMode.Restoring restoring -> restoring.describeAt(state.nextPosition());
+            case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Standby _ -> "";
+        };
     }
 
     /** Is given the latest time in the stream before the page, and returns that after it. */

@@ -4,6 +4,7 @@ import io.streamlift.cli.stream.OldDirectory;
 import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.recovery.Salvage;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.rebuild.NodeFacts;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
@@ -28,6 +29,7 @@ final class StoppedNode {
     private final Consumer<String> gaps;
     private final NavigableSet<StreamName> ahead = new TreeSet<>();
     private final int id;
+    private final long clockMillis;
 
     /** The nodes that every replica in use lists, or null if there is none or the id was not searched for. */
     private @Nullable NodeList listedByAll;
@@ -40,6 +42,7 @@ final class StoppedNode {
     StoppedNode(OldDirectory directory, Consumer<String> gaps) {
         this.directory = directory;
         this.gaps = gaps;
+        clockMillis = directory.identity().map(directory.files()::clockMillis).orElse(0L);
         rewind();
         id = directory
                 .identity()
@@ -71,7 +74,17 @@ final class StoppedNode {
 
     /** A reading that the node's age clock had reached, or 0. */
     long clockMillis() {
-        return directory.identity().map(Identity::clockMillis).orElse(0L);
+        return clockMillis;
+    }
+
+    /** The node's time of day at that reading, counted from its start, or 0 if the directory does not say. */
+    long lastWallMillis() {
+        return directory
+                .identity()
+                .map(Identity::facts)
+                .map(NodeFacts::clock)
+                .map(atBoot -> atBoot.wallMillis() + Math.max(0, clockMillis - atBoot.countMillis()))
+                .orElse(0L);
     }
 
     Path path() {

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.access.Token;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
@@ -62,6 +63,11 @@ public final class Authenticator {
         audit = new AuditQueue(registry);
     }
 
+    /** The listener is given each newer table of tokens, with those that are revoked. It must not block. */
+    public void onNewTokens(Consumer<List<TokenInfo>> listener) {
+        tokens.onNewTable(listener);
+    }
+
     /** The gate of a node that is not secured. */
     public static Authenticator open() {
         return new Authenticator(
@@ -114,6 +120,8 @@ public final class Authenticator {
         return registry.apply(request).thenApply(reply -> {
             if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
                 tokens.heardOf(pulse.tokensVersion(), askedMillis);
+            } else if (reply instanceof RegistryReply.Time time) {
+                tokens.heardTime(time.wallMillis());
             }
             return reply;
         });

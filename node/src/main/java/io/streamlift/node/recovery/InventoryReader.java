@@ -1,13 +1,13 @@
 package io.streamlift.node.recovery;
 
 import io.streamlift.node.log.ReplicaState;
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.rebuild.Inventory;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
-import io.streamlift.storage.Heard;
 import io.streamlift.storage.Identity;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.WitnessStatement;
@@ -29,7 +29,7 @@ public final class InventoryReader {
     private final Inventory head;
 
     /** Replays the journal in memory. Throws {@link IllegalArgumentException} if the directory cannot have an inventory. */
-    public InventoryReader(SetAsideDirectory files) {
+    public InventoryReader(SetAsideDirectory files, List<TokenInfo> revokedTokens) {
         this.files = files;
         Identity identity = files.identity();
         if (identity == null || identity.cluster() == null || identity.facts() == null) {
@@ -47,11 +47,7 @@ public final class InventoryReader {
                 identity.cluster(),
                 new DiskWatermark(identity.node(), identity.boot(), journalEnd),
                 durableEnd.orElse(0),
-                Math.max(
-                        identity.clockMillis(),
-                        files.heardInFull()
-                                .getOrDefault(identity.node(), Heard.NOTHING)
-                                .clockIn(identity.boot())),
+                files.clockMillis(identity),
                 identity.facts(),
                 identity.vacated(),
                 files.heard(),
@@ -61,7 +57,8 @@ public final class InventoryReader {
                         .mapToInt(statement -> statement.disk().node())
                         .distinct()
                         .toArray()),
-                durableEnd.isEmpty());
+                durableEnd.isEmpty() || !files.hasAllTables(),
+                revokedTokens);
     }
 
     public Inventory head() {
@@ -107,7 +104,7 @@ public final class InventoryReader {
     private Inventory.Entry salvaged(StreamName stream) {
         ReplicaState state = salvage.stateOf(stream);
         return state == null
-                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true, false)
+                ? new Inventory.Entry(stream, salvage.lastKnownRecord(stream), true, false, true, false, 0)
                 : entryOf(state);
     }
 
@@ -119,6 +116,7 @@ public final class InventoryReader {
                 state.hasLeft() || record.lists(head.node()),
                 state.promised().joint() && state.promised().epoch() == record.epoch(),
                 false,
-                state.waitsFor().contains(head.node()));
+                state.waitsFor().contains(head.node()),
+                state.owedFactor());
     }
 }

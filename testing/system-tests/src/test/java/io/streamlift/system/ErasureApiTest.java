@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +75,28 @@ class ErasureApiTest {
         try (SseReader tail = new SseReader(secured.events("GET /v1/streams/http%2F1/events?from=1", admin))) {
             assertThat(tail.next().data()).isEqualTo(after);
         }
+    }
+
+    @Test
+    void attemptsThatShareAKeyAreRecordedOnce() {
+        append("keyed/1", "secret", "other");
+
+        assertThat(List.of(erase("a", 0), erase("a", 0), erase("b", 0), erase("a", 1)))
+                .containsExactly(2L, 2L, 3L, 4L);
+        assertThat(shown("keyed/1")).containsExactly("erased", "erased", "erases [0]", "erases [0]", "erases [1]");
+
+        append("keyed/1", "later");
+        secured.cluster.client.retention("keyed/1").truncateBefore(5).join();
+        assertThat(erase("a", 0)).isIn(2L, 6L);
+    }
+
+    private long erase(String key, long position) {
+        HttpResponse<String> answer =
+                secured.send(secured.request("POST /v1/streams/keyed%2F1/erase {\"positions\": [" + position + "]}")
+                        .header("authorization", "Bearer " + admin.text())
+                        .header("idempotency-key", key));
+        assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+        return Long.parseLong(answer.body().replaceAll("\\D", ""));
     }
 
     @Test
@@ -200,6 +223,34 @@ class ErasureApiTest {
                 .isEqualTo(shown("export/1"));
         String unnumbered = lines.replace("export/", "unnumbered/").replaceAll("\"position\":\\d+,", "");
         cluster.cli("import " + Files.writeString(file, unnumbered)).failedSaying("line 3: an erasure must be");
+    }
+
+    @Test
+    void anImportErasesNoEventThatItIsNotGivenAsErased(@TempDir Path dir) throws IOException {
+        append("renumbered/1", "first", "secret", "last");
+        cluster.cli("stream erase renumbered/1 1").succeeded();
+        Path file = dir.resolve("events.jsonl");
+        cluster.cli("export " + file + " --prefix renumbered/").succeeded();
+        List<String> lines = Files.readAllLines(file);
+        append("renumbered/live", "a", "b");
+
+        Files.write(file, renumbered(lines.subList(1, 4), "renumbered/new", 0));
+        cluster.cli("import " + file).failedSaying("line 3: this erasure names position 1");
+        Files.write(file, renumbered(lines, "renumbered/live", 2));
+        cluster.cli("import " + file).failedSaying("whose event the file does not have");
+
+        assertThat(shown("renumbered/live")).containsExactly("\"a\"", "\"b\"");
+        Files.writeString(file, Files.readString(file).replace("\"erasure\":true", "\"erasure\":false"));
+        cluster.cli("import " + file).succeeded();
+        assertThat(shown("renumbered/live")).hasSize(6).startsWith("\"a\"", "\"b\"");
+    }
+
+    private static List<String> renumbered(List<String> lines, String stream, int first) {
+        return IntStream.range(0, lines.size())
+                .mapToObj(index -> lines.get(index)
+                        .replace("renumbered/1", stream)
+                        .replaceFirst("\"position\":\\d+", "\"position\":" + (first + index)))
+                .toList();
     }
 
     @Test
