@@ -24,4 +24,4 @@ The age clock takes the least that two clocks have counted, so that nothing expi
 
 An answer waits for the peers' timers, for up to 1.5 s. The command counts back from when it asked, and allows a second, so the node gives the age as of the question's arrival. Otherwise a node with slow peers would have been late for ever, and never have begun another round.
 
-The file keeps its format, and holds the earlier of the two times of day. So if the node and the registry are both slow when the node starts, the time is too late until one is put right. Only a time in the answer itself could mend that.
+The file keeps its format, and holds the earlier of the two times of day. A running node that sees both set back lowers it, and a start also goes by the time that the registry has counted since the last report. What remains is an outage of both, after which both clocks are slow: nothing has then measured that outage.

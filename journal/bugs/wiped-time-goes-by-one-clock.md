@@ -8,4 +8,4 @@
 
 **Fix.** `WipeClock` takes the greatest age that any clock gives, anew for each answer, and reads other machines' timers first. An answer can take 1.5 s longer on a node that is cut off.
 
-**Test.** `WipedTimeTest.aSuspensionDoesNotMoveTheTimeOn` and `norDoesAStartOnASlowClock`.
+**Test.** `WipedTimeTest.aSuspensionDoesNotMoveTheTimeOn`, `norDoesAStartOnASlowClock` and `evenIfTheRegistrysClockWasSetBackToo`.

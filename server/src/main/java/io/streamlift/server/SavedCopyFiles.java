@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class SavedCopyFiles implements SavedCopies {
     private static final Logger LOG = LoggerFactory.getLogger(SavedCopyFiles.class);
     private static final String ENDING = ".jsonl";
+    private static final String DRAFT = ".draft";
     private static final long COUNT_SECONDS = 2;
     private static final long WARN_AGAIN_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -43,6 +44,7 @@ final class SavedCopyFiles implements SavedCopies {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("saved-copies").daemon().factory());
     private volatile int count;
+    private volatile int countWithDrafts;
     private long warnedNanos = System.nanoTime() - WARN_AGAIN_NANOS;
 
     SavedCopyFiles(Path directory) {
@@ -76,7 +78,7 @@ final class SavedCopyFiles implements SavedCopies {
 
     private void write(Part part) throws IOException {
         Path file = fileOf(part.name());
-        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Path draft = file.resolveSibling(file.getFileName() + DRAFT);
         Files.createDirectories(directory);
         try (OutputStream out = new BufferedOutputStream(
                 part.isFirst()
@@ -136,13 +138,24 @@ final class SavedCopyFiles implements SavedCopies {
         return count;
     }
 
+    @Override
+    public int countWithDrafts() {
+        return countWithDrafts;
+    }
+
     private void recount() {
         if (!Files.isDirectory(directory)) {
             count = 0;
+            countWithDrafts = 0;
             return;
         }
         try (Stream<Path> files = Files.list(directory)) {
-            count = (int) files.filter(file -> file.toString().endsWith(ENDING)).count();
+            List<String> names = files.map(Path::toString).toList();
+            count = (int) names.stream().filter(name -> name.endsWith(ENDING)).count();
+            countWithDrafts = count
+                    + (int) names.stream()
+                            .filter(name -> name.endsWith(ENDING + DRAFT))
+                            .count();
         } catch (IOException | UncheckedIOException _) {
             // The operator is moving the directory away, and the next count is right.
         }

@@ -51,6 +51,12 @@ final class WipeClock {
         return Math.max(now.timerMillis - then.timerMillis, byDay - TOLERANCE_MILLIS);
     }
 
+    /** The latest time of day from which {@link #restore} would now give that moment, or an earlier one. */
+    long latestToSave(Moment then) {
+        Moment now = now();
+        return Math.max(now.wallMillis, now.registryMillis) - millisSince(then);
+    }
+
     /** The moment that an earlier boot saved, or null if it saved none. A time that is yet to come shows only that a clock was wrong. */
     @Nullable
     Moment restore(long savedMillis) {

@@ -89,6 +89,9 @@ final class Wiper {
 
     private Moment covering;
 
+    /** No earlier than the time of day that storage keeps for the next boot. */
+    private long savedMillis;
+
     // These go by the monotonic clock.
     private final long startedMillis;
     private long restUntilMillis;
@@ -115,14 +118,19 @@ final class Wiper {
         restUntilMillis = startedMillis + shortRestMillis;
         began = clock.now();
         covering = began;
+        savedMillis = storage.wipedBeforeMillis();
         // A directory holds nothing before its first boot.
         covered = home.membership.boot() == 1
                 ? began.minus(WipeClock.TOLERANCE_MILLIS)
-                : clock.restore(storage.wipedBeforeMillis());
+                : clock.restore(savedMillis);
     }
 
     void tick() {
         noteGoneEvents();
+        if (covered != null && clock.latestToSave(covered) < savedMillis) {
+            // Both times of day have been set back, and the next boot will have no timer to show that.
+            takeBackSaved(clock.latestToSave(covered) - TAKEN_BACK_MILLIS);
+        }
         long known = covered == null ? home.nowMillis() - startedMillis : ageMillis();
         home.stats.set(Stat.WIPE_OVERDUE_SECONDS, Math.max(0, known - withinMillis) / 1000);
         if (proof != null) {
@@ -167,7 +175,7 @@ final class Wiper {
                 covered == null ? Response.Wiped.NEVER : Math.max(0, ageMillis() - waitedMillis),
                 withinMillis,
                 obstacle == null ? progress : obstacle,
-                home.host.savedCopies().count(),
+                home.host.savedCopies().countWithDrafts(),
                 storage.countSetAside());
     }
 
@@ -266,11 +274,11 @@ final class Wiper {
                 0,
                 afterSealing(next -> next.nextOnce(last -> {
                     noteGoneEvents();
-                    long savedMillis =
-                            covering.orEarlier(began.minus(TAKEN_BACK_MILLIS)).toSave();
+                    long coversMillis = obstacle == null ? covering.orEarlier(began.minus(TAKEN_BACK_MILLIS)).toSave() : 0;
+savedMillis = Math.max(savedMillis, coversMillis);
                     home.storage.wipe(
                             Wiper::floorOf,
-                            obstacle == null ? savedMillis : 0,
+                            coversMillis,
                             wiped -> last.endPass(() -> end(wiped)));
                 })));
     }
@@ -299,9 +307,14 @@ final class Wiper {
             covered = covered == null ? null : covered.orEarlier(appended);
             covering = covering.orEarlier(appended);
             if (ageMillis + SLACK_MILLIS > TAKEN_BACK_MILLIS) {
-                home.storage.takeBackWipe(appended.toSave());
+                takeBackSaved(appended.toSave());
             }
         }
+    }
+
+    private void takeBackSaved(long millis) {
+        savedMillis = Math.min(savedMillis, millis);
+        home.storage.takeBackWipe(millis);
     }
 
     private static long floorOf(SealedState replica) {

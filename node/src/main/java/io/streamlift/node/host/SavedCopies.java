@@ -38,4 +38,9 @@ public interface SavedCopies {
 
     /** How many files there are, as of some seconds ago. */
     int count();
+
+    /** The same, with those that were begun and not finished. They hold events too. */
+    default int countWithDrafts() {
+        return count();
+    }
 }

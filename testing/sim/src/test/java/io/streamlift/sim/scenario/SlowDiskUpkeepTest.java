@@ -11,7 +11,6 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.cluster.Wiping;
 import java.time.Duration;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A slow disk delays the freeing and wiping of a busy stream with an age limit, but stops neither. */
@@ -19,8 +18,7 @@ class SlowDiskUpkeepTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
     private final SimStream stream = cluster.createStreamOn("a");
 
-    @BeforeEach
-    void limitTheAge() {
+    SlowDiskUpkeepTest() {
         stream.appendAndAwaitAck("first");
         stream.moveAndAwaitSettled("a", "b", "c");
         stream.retainAndAwait(new RetentionChange(0, new RetentionChange.Limits(60_000, Retention.UNLIMITED), false));

@@ -125,6 +125,22 @@ class WipedTimeTest {
         assertWipedNoLaterThan(c, wipedNanos);
     }
 
+    @Test
+    void evenIfTheRegistrysClockWasSetBackToo() {
+        Wiping.require(cluster);
+        long wipedNanos = cluster.world().nowNanos();
+        cluster.runFor(ofMinutes(30));
+        c.skewClock(ofMinutes(-40));
+        cluster.registry().skewClock(ofMinutes(-40));
+        cluster.runFor(ofSeconds(10));
+
+        c.kill();
+        c.start();
+        cluster.runUntil(c::isServing);
+
+        assertWipedNoLaterThan(c, wipedNanos);
+    }
+
     /** Their owner's clock stands still, so it never finds them old enough to free. */
     @Test
     void deletedEventsThatTheirSenderKeptForLongTakeTheTimeBackToBeforeTheirDeletion() {
