@@ -33,10 +33,12 @@ Each row has a test in `RatisGuardsTest` that fails without the fix, unless it n
 | A snapshot's chunk that comes out of turn is counted as open for ever. | The same. | `LogWriter` refuses it first. |
 | A refused chunk of a deposed leader still sets the voters. | A member counts majorities among outdated voters. | `LogWriter` removes them from it. |
 | A close applies all that is committed. | A starved member passes the 30 s that a close may take. | The rest is left to the next start. |
+| It swaps in a received snapshot with two renames. | A kill between them leaves a purged log and no snapshot. | A start moves the old snapshots back. The test is in `ReplicatedRegistryTest`. |
+| It finds damage in a closed segment only when it reads that again. | A follower that needs the segment stays behind until it is purged. | The leader sends a snapshot instead, if it has one that reaches so far. The test is in `ReplicatedRegistryTest`. |
 
-The two rows about open messages mattered less while `ElectionTimer` ignored that count. Deleting it made them our problem.
+The last two were leads of an outside tester, a model. The two rows about open messages mattered less while `ElectionTimer` ignored that count. Deleting it made them our problem.
 
-`MemberRejoin` also acted on what it had seen before a probe of up to 8 s, and could restart a leader that was elected meanwhile. It now looks again. That has no test.
+`MemberRejoin` also acted on what it had seen before a probe of up to 8 s, and could restart a leader that was elected meanwhile. It now looks again. A suspension could likewise invite a member that had been removed a moment before, and now checks the voters again. Neither has a test.
 
 **Left open.**
 
@@ -58,3 +60,15 @@ No promise names this time. The election after a vouch never used the timer.
 
 Ratis's own timeouts cannot win it back. Its timer takes from the shortest timeout to twice the longest. The longest is also how long a leader may go without a majority's answers, so a lower one would give slow members more elections.
 Calling Ratis's own check more often, under its lock, would be as safe as its timer. That needs three more private members of Ratis, and we did not try it.
+
+## The seeded test
+
+`RegistryFaultsTest` runs three real members under late batches, pauses, cuts, kills, stops, empty directories and full disks.
+
+| build | run | result |
+|---|---|---|
+| With the timer | Late batches, seed 3 | The registry stayed down at the twelfth. One pass has only one, so the short form would seldom find that bug, and `ReplicatedRegistryTest` has to. |
+| Without | 50 late batches and links, seed 13 | Passed. |
+| Without | 54 faults of all kinds, seed 11, on overloaded cores | Passed, with 7,921 creations, 2,639 deletions and 790 revocations. A majority served within 2.9 s of each fault of the leader. |
+
+The first run of seed 11 lost a paused member, which stopped cleanly and without a line. The shell that had started the test ended in that second. A trial with two idle programs showed that the paused one then gets SIGHUP, and the other does not.

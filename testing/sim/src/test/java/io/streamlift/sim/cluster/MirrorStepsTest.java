@@ -10,6 +10,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.RetentionChange.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.ImportedBirths;
@@ -83,6 +84,56 @@ class MirrorStepsTest {
                     .as("an event that was deleted shows beside later ones")
                     .isTrue();
         }
+    }
+
+    @Test
+    void aPromotedStreamKnowsTheIdsThatTheMirrorMissedAndTakesNewOnesAtOnce() {
+        SimStream stream = add("busy");
+        stream.appendAndAwaitAck("first");
+        limit(stream, 0, 1);
+        follow();
+        List<EventBlock> sent = IntStream.range(0, 600)
+                .mapToObj(i -> EventBlock.of(List.of(event("e" + i))))
+                .toList();
+        sent.forEach(events -> append(clusters.source, stream.name(), Request.ANY_POSITION, events));
+        clusters.awaitCaughtUp();
+
+        promote();
+
+        for (int i = 0; i < sent.size(); i += 7) {
+            assertThat(append(clusters.standby, stream.name(), Request.ANY_POSITION, sent.get(i)))
+                    .isInstanceOfSatisfying(
+                            Response.Appended.class,
+                            retried -> assertThat(retried.nextPosition()).isLessThanOrEqualTo(601));
+        }
+        assertThat(append(clusters.standby, stream.name(), Request.ANY_POSITION))
+                .isInstanceOf(Response.Appended.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aSkipThatOnlyItsNoteHoldsOutlastsARecoveryAndAPromotion(boolean recovers) {
+        clusters.source.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        SimStream stream = add("skipped");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess mirror = follow();
+        mirror.pause();
+        stream.appendAndAwaitAck("gone", "gone too", "kept");
+        stream.retainAndAwait(new RetentionChange(3, null, false));
+        List<Runnable> held = mirror.holdChangesOfRetention();
+        mirror.resume();
+        clusters.standby.runUntil(() -> !held.isEmpty());
+        clusters.world.runFor(ofSeconds(1));
+        mirror.kill();
+        assertThat(clusters.standby.stream(stream.name()).record().retention().firstPosition())
+                .isZero();
+
+        if (recovers) {
+            clusters.loseStandbyNodes(node -> !node.name().equals("x"));
+        }
+        promote();
+
+        assertThat(shown(stream)).map(StoredEvent::position).containsExactly(3L);
     }
 
     @Test
@@ -220,7 +271,10 @@ class MirrorStepsTest {
     }
 
     private static Response append(SimulatedCluster cluster, StreamName name, long expected) {
-        EventBlock events = EventBlock.of(List.of(event("own")));
+        return append(cluster, name, expected, EventBlock.of(List.of(event("own"))));
+    }
+
+    private static Response append(SimulatedCluster cluster, StreamName name, long expected, EventBlock events) {
         return cluster.await(TwoClusters.call(cluster, (core, to) -> core.append(name, expected, events, 9_000, to)));
     }
 

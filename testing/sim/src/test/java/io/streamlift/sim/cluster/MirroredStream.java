@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The only writer of one stream of the source. It repeats each change until that is answered, and so knows all that the stream has ever had,
@@ -107,6 +108,10 @@ final class MirroredStream {
         mayBeGoneBelow = Math.max(mayBeGoneBelow, before);
         emptiedAt = before == events.size() ? before : emptiedAt;
         retain(new RetentionChange(before, null, false), () -> {});
+    }
+
+    void truncateAll() {
+        truncate(events.size());
     }
 
     void deleteForGood() {
@@ -279,7 +284,8 @@ final class MirroredStream {
         clusters.source
                 .client()
                 .execute(() -> call.accept(core, answer -> {
-                    if (TwoClusters.is(ErrorCode.REFUSED, answer) || TwoClusters.is(ErrorCode.UNKNOWN, answer)) {
+                    if (Stream.of(ErrorCode.REFUSED, ErrorCode.UNKNOWN, ErrorCode.LOST)
+                            .anyMatch(code -> TwoClusters.is(code, answer))) {
                         clusters.world.after(Duration.ofMillis(100), () -> repeat(call, done));
                     } else {
                         busy = false;
