@@ -120,16 +120,14 @@ final class Wiper {
         covering = began;
         savedMillis = storage.wipedBeforeMillis();
         // A directory holds nothing before its first boot.
-        covered = home.membership.boot() == 1
-                ? began.minus(WipeClock.TOLERANCE_MILLIS)
-                : clock.restore(savedMillis);
+        covered = home.membership.boot() == 1 ? began.minus(WipeClock.TOLERANCE_MILLIS) : clock.restore(savedMillis);
     }
 
     void tick() {
         noteGoneEvents();
-        if (covered != null && clock.latestToSave(covered) < savedMillis) {
+        if (covered != null && clock.latestToSave(covered) < savedMillis - WipeClock.TOLERANCE_MILLIS) {
             // Both times of day have been set back, and the next boot will have no timer to show that.
-            takeBackSaved(clock.latestToSave(covered) - TAKEN_BACK_MILLIS);
+            takeBackSaved(clock.latestToSave(covered) - SLACK_MILLIS);
         }
         long known = covered == null ? home.nowMillis() - startedMillis : ageMillis();
         home.stats.set(Stat.WIPE_OVERDUE_SECONDS, Math.max(0, known - withinMillis) / 1000);
@@ -274,20 +272,20 @@ final class Wiper {
                 0,
                 afterSealing(next -> next.nextOnce(last -> {
                     noteGoneEvents();
-                    long coversMillis = obstacle == null ? covering.orEarlier(began.minus(TAKEN_BACK_MILLIS)).toSave() : 0;
-savedMillis = Math.max(savedMillis, coversMillis);
+                    long coversMillis = obstacle == null
+                            ? covering.orEarlier(began.minus(TAKEN_BACK_MILLIS)).toSave()
+                            : 0;
                     home.storage.wipe(
-                            Wiper::floorOf,
-                            coversMillis,
-                            wiped -> last.endPass(() -> end(wiped)));
+                            Wiper::floorOf, coversMillis, wiped -> last.endPass(() -> end(wiped, coversMillis)));
                 })));
     }
 
-    private void end(boolean wiped) {
+    private void end(boolean wiped, long coversMillis) {
         obstacle = wiped ? obstacle : "a damaged file cannot be rewritten until a peer has mended it";
         progress = "";
         if (obstacle == null) {
             covered = covering;
+            savedMillis = coversMillis;
             home.stats.count(Stat.WIPES);
         } else {
             LOG.warn("Erased or deleted events may still be in this node's files: {}", obstacle);

@@ -8,11 +8,13 @@ import io.streamlift.sim.check.Erasing;
 import io.streamlift.sim.world.Violation;
 import io.streamlift.storage.DamagedException;
 import io.streamlift.storage.sealed.StoredBytes;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** P11's other half: once a node says that a wipe covers some moment, none of its files has an event that was erased or deleted by then. */
 public final class Wiping {
@@ -87,6 +89,16 @@ public final class Wiping {
         StoredBytes.forEach(
                 node.disk().files().copy(), (place, bytes) -> Erasing.findMarks(bytes, mark -> found.put(mark, place)));
         return found;
+    }
+
+    /** Whether any of the node's files has those eight bytes. */
+    public static boolean holds(SimNode node, long value) {
+        boolean[] found = {false};
+        StoredBytes.forEach(
+                node.disk().files().copy(),
+                (_, bytes) -> found[0] |= IntStream.rangeClosed(0, bytes.length - Long.BYTES)
+                        .anyMatch(at -> ByteBuffer.wrap(bytes).getLong(at) == value));
+        return found[0];
     }
 
     private boolean isOver() {

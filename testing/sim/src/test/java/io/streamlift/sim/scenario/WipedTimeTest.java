@@ -16,14 +16,11 @@ import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.cluster.Wiping;
-import io.streamlift.storage.sealed.StoredBytes;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -141,6 +138,21 @@ class WipedTimeTest {
         assertWipedNoLaterThan(c, wipedNanos);
     }
 
+    @Test
+    void withRightClocksRestartsTakeTheTimeOfTheLastWipeBackOnlyOnce() {
+        cluster.runFor(ofMinutes(20));
+        Wiping.require(cluster);
+
+        for (int i = 0; i < 3; i++) {
+            c.kill();
+            c.start();
+            cluster.runUntil(c::isServing);
+            cluster.runFor(ofSeconds(5));
+        }
+
+        assertThat(wipedAgeOf(c)).isBetween(ofMinutes(15), ofMinutes(17));
+    }
+
     /** Their owner's clock stands still, so it never finds them old enough to free. */
     @Test
     void deletedEventsThatTheirSenderKeptForLongTakeTheTimeBackToBeforeTheirDeletion() {
@@ -176,7 +188,7 @@ class WipedTimeTest {
 
         Wiping.require(cluster);
 
-        assertThat(events.stream().map(event -> holds(a, event.id().getMostSignificantBits())))
+        assertThat(events.stream().map(event -> Wiping.holds(a, event.id().getMostSignificantBits())))
                 .containsExactly(false, false, true);
     }
 
@@ -187,12 +199,12 @@ class WipedTimeTest {
         stream.retainAndAwait(new RetentionChange(Request.END, null, false));
         long hash = EventBlock.of(appendMarked(1)).digestOfFirst();
         cluster.runFor(TIME_TO_SEAL);
-        assertThat(holds(b, hash)).isTrue();
+        assertThat(Wiping.holds(b, hash)).isTrue();
         erase(1);
 
         Wiping.require(cluster);
 
-        assertThat(cluster.nodes()).noneMatch(node -> holds(node, hash));
+        assertThat(cluster.nodes()).noneMatch(node -> Wiping.holds(node, hash));
     }
 
     private void replicate() {
@@ -248,14 +260,5 @@ class WipedTimeTest {
 
     private void erase(long position) {
         assertThat(cluster.await(stream.erase(position))).isEqualTo(SimClient.Outcome.STORED);
-    }
-
-    private static boolean holds(SimNode node, long value) {
-        boolean[] found = {false};
-        StoredBytes.forEach(
-                node.disk().files().copy(),
-                (_, bytes) -> found[0] |= IntStream.rangeClosed(0, bytes.length - Long.BYTES)
-                        .anyMatch(at -> ByteBuffer.wrap(bytes).getLong(at) == value));
-        return found[0];
     }
 }
