@@ -12,4 +12,4 @@ Telling every group `fell_behind` after every vouch would have been simpler. But
 
 **Still open.** If the node that was left out never returns, nothing has the notices, and the group is told only `vouched`.
 
-**Tests.** `FeedLimitsTest.noticesInASavedCopyAreGivenBackToTheFeed`.
+**Tests.** `FeedLimitsTest.noticesInASavedCopyAreGivenBackToTheFeed`, and `FeedGroupLifeTest.aWorkerEndsIfAFalseVouchHasGivenItsPositionToOtherNotices`. `FeedIssues` shows what is open.

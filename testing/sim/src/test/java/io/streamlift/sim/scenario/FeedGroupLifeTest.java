@@ -159,6 +159,22 @@ class FeedGroupLifeTest {
     }
 
     @Test
+    void aWorkerEndsIfAFalseVouchHasGivenItsPositionToOtherNotices() {
+        ShortenedPartition story = new ShortenedPartition();
+        story.loseNoticesOf(() -> {
+            story.appendAndAnnounce("handled");
+            story.closeWorker();
+        });
+        story.appendAndAnnounce("takes its place");
+        story.appendAndAnnounce("later");
+
+        FeedProcess worker = story.feed.addWorker();
+        story.cluster.runUntil(() -> worker.failure() != null);
+
+        assertThat(requireNonNull(worker.failure()).message()).contains("now holds another");
+    }
+
+    @Test
     void aGroupWhoseRecordHasGoneKeepsItsIncarnation() {
         SimFeed feed = start(2);
         long incarnation = rest(feed);
