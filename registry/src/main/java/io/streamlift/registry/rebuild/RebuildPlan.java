@@ -2,6 +2,7 @@ package io.streamlift.registry.rebuild;
 
 import static io.streamlift.protocol.Invariants.check;
 
+import io.streamlift.protocol.access.TokenInfo;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.Quorums;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -12,10 +13,12 @@ import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.stream.StreamMetadata;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +113,24 @@ public final class RebuildPlan {
         return feed;
     }
 
+    /**
+     * The export's tokens, and those that any node knows to be revoked, so that no backup brings them back either. If the table has no
+     * room for all, the revoked ones that the export lacks are left out.
+     */
+    public List<TokenInfo> tokens() {
+        List<TokenInfo> exported = export == null ? List.of() : export.head().tokens();
+        List<TokenInfo> all = TokenInfo.withRevocations(
+                exported,
+                roster.sources().stream()
+                        .flatMap(each -> each.head().revokedTokens().stream())
+                        .toList());
+        Set<Long> exportedIds = exported.stream().map(TokenInfo::id).collect(Collectors.toSet());
+        return all.stream()
+                .sorted(Comparator.comparing(token -> !exportedIds.contains(token.id())))
+                .limit(TokenInfo.MAX_IN_CLUSTER)
+                .toList();
+    }
+
     public List<NodeInfo> nodes() {
         return roster.nodes().stream().map(RebuildStep.Node::info).toList();
     }
@@ -125,6 +146,7 @@ public final class RebuildPlan {
         if (export != null) {
             sendSettings(export.head(), sender);
         }
+        tokens().forEach(token -> sender.send(new RebuildStep.Token(token)));
         if (!givenUp().isEmpty()) {
             // A stream that only such a node knew would begin again at 0, and no subscriber may take it for the old
             // one.
@@ -161,7 +183,6 @@ public final class RebuildPlan {
         sender.send(new RebuildStep.Settings(head.defaultFactor(), head.graceMillis()));
         head.defaults().forEach(limits -> sender.send(new RebuildStep.Default(limits)));
         head.factors().forEach(factor -> sender.send(new RebuildStep.Factor(factor)));
-        head.tokens().forEach(token -> sender.send(new RebuildStep.Token(token)));
         head.restoredPrefixes().forEach(prefix -> sender.send(new RebuildStep.RestoredPrefix(prefix)));
     }
 
