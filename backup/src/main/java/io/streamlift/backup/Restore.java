@@ -68,6 +68,7 @@ public final class Restore {
     private final Options options;
     private final Pacer pacer;
     private final Progress progress;
+    private final UnfinishedStreams unfinished;
     private final int clusterVersion;
     private final RestoreClocks clocks;
 
@@ -91,6 +92,7 @@ public final class Restore {
         this.progress = progress;
         clusterVersion = await(client.admin().versions()).cluster();
         clocks = new RestoreClocks(System::currentTimeMillis, Backup.clusterMillis(client));
+        unfinished = new UnfinishedStreams(client, clusterVersion >= ClusterVersion.FIFTH, progress);
     }
 
     /** Takes a generation of each part. */
@@ -132,6 +134,10 @@ public final class Restore {
         boolean isMarked = isFinal && !isRenaming();
         if (isMarked) {
             markUnderWay(options.prefix, true);
+        } else if (markedPrefix == null && clusterVersion >= ClusterVersion.FIFTH) {
+            // A mark gives the audit trail its entry, and this restore has none.
+            await(client.admin()
+                    .send(new AdminRequest.NoteRestore(options.prefix, options.newPrefix), RegistryReply.Done.class));
         }
         long clockErrorMillis = generation
                 .soundManifest()
@@ -287,6 +293,7 @@ public final class Restore {
     private void start(SavedEvents events, List<Target> batch, Origin origin, Workers workers) {
         Set<StreamName> existing = await(
                 client.admin().createStreams(batch.stream().map(Target::wanted).toList()));
+        unfinished.begin(batch.stream().map(target -> target.wanted.stream()).toList());
         for (Target target : batch) {
             workers.start(() -> restore(events, target, origin, existing.contains(target.wanted.stream())));
         }
@@ -307,6 +314,7 @@ public final class Restore {
                 retriesEndMillis.accumulateAndGet(unrecorded.seenMillis() + Limits.ID_MEMORY_MILLIS, Math::max);
             }
             target.saved.requireWhole();
+            unfinished.end(target.wanted.stream());
             progress.streamDone();
         } catch (StreamliftException e) {
             if (e.code() == ErrorCode.DELETED && target.saved.retention().deleted()) {
@@ -315,6 +323,7 @@ public final class Restore {
                 progress.streamFailed(target.wanted.stream().toString(), e.getMessage());
             }
         } catch (BackupException e) {
+            unfinished.endUnlessShort(new PacedStream(client, target.wanted.stream(), pacer), target.wanted.stream());
             progress.streamFailed(target.wanted.stream().toString(), e.getMessage());
         }
     }

@@ -191,6 +191,7 @@ public final class Caller {
                     AdminRequest.CountUnreachable _,
                     AdminRequest.CountSavedCopies _,
                     AdminRequest.ListMaintenance _,
+                    AdminRequest.ListNearlyFull _,
                     AdminRequest.ListCertificates _,
                     AdminRequest.GetFeed _,
                     AdminRequest.GetVersions _
@@ -204,10 +205,20 @@ public final class Caller {
                 require(Right.READ, get.stream().toString());
             case AdminRequest.CreateStreams(var streams) ->
                 streams.forEach(each -> require(Right.ADMIN, each.stream().toString()));
+            // A restore may select more streams than its backup has, or than its token may write.
+            case AdminRequest.NoteRestore note -> {
+                if (grants.stream()
+                        .map(Grant::prefix)
+                        .noneMatch(part -> part.startsWith(note.newPrefix()) && may(Right.ADMIN, part))) {
+                    require(Right.ADMIN, note.newPrefix());
+                }
+            }
             case AdminRequest.MarkRestored(String prefix) -> require(Right.ADMIN, prefix);
             case AdminRequest.MarkSalvage mark -> require(Right.ADMIN, mark.prefix());
             case AdminRequest.RecordRestore restore ->
                 require(Right.ADMIN, restore.stream().toString());
+            case AdminRequest.NoteUnfinished note ->
+                note.streams().forEach(stream -> require(Right.ADMIN, stream.toString()));
             case AdminRequest.FindMetadata(var streams) ->
                 streams.forEach(stream -> require(Right.READ, stream.toString()));
             case AdminRequest.GetBackupFacts(var streams) ->

@@ -91,9 +91,25 @@ public sealed interface Request {
         }
     }
 
-    /** Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction. */
-    record Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward)
-            implements Routed {}
+    /**
+     * Asks for up to {@code limit} events starting at {@code from}, inclusive in either direction.
+     *
+     * @param wantsBounds whether the page may have {@link Response.Bounds}. Nodes of earlier releases ignore it
+     */
+    record Read(
+            long id,
+            StreamName stream,
+            int epoch,
+            boolean insist,
+            long from,
+            int limit,
+            boolean backward,
+            boolean wantsBounds)
+            implements Routed {
+        public Read(long id, StreamName stream, int epoch, boolean insist, long from, int limit, boolean backward) {
+            this(id, stream, epoch, insist, from, limit, backward, false);
+        }
+    }
 
     /**
      * Opens a tail. It is answered by {@code Subscribed}, then by deliveries for as long as it has credit, until a
@@ -198,7 +214,12 @@ public sealed interface Request {
             /** It only asks, and wants {@code Surveyed} for an answer. A node of the second release answers {@code Retained}. */
             SURVEYS,
             /** The same, for {@code Times}. */
-            ASKS_FOR_TIMES
+            ASKS_FOR_TIMES,
+            /**
+             * The same, for a {@code Page} of {@linkplain EventBlock#toStandIns stand-ins} for events that are gone, from the position
+             * {@code expected} on. It leaves out those that are too old to be retried, if they have been freed. It needs the fifth cluster version.
+             */
+            ASKS_FOR_GONE_IDS
         }
 
         /** As {@code ifEpoch}: change nothing, and create nothing. */

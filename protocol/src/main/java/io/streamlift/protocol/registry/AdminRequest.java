@@ -65,11 +65,19 @@ public sealed interface AdminRequest extends RegistryRequest {
                 || change instanceof ConfirmStopped
                 || change instanceof Recover
                 || change instanceof ConfirmReset
+                || change instanceof NoteRestore
                 || change instanceof MarkRestored
                 || change instanceof MarkSalvage
                 || change instanceof UnmarkRestored
                 || (change instanceof Rebuild rebuild && rebuild.step() instanceof RebuildStep.Open);
     }
+
+    /**
+     * Tells the audit trail that a restore begins which marks no prefix. It changes nothing else. Answered {@code Done}. Needs the fifth cluster version.
+     *
+     * @param newPrefix takes the place of {@code savedPrefix} in the streams' names, and may be the same
+     */
+    record NoteRestore(String savedPrefix, String newPrefix) implements AdminRequest {}
 
     /**
      * Answered {@code Audit}. Needs the fourth cluster version.
@@ -209,6 +217,9 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code Maintenance}. Needs the fourth cluster version. */
     record ListMaintenance() implements AdminRequest {}
+
+    /** Answered {@code NearlyFull}. Needs the fifth cluster version. */
+    record ListNearlyFull() implements AdminRequest {}
 
     /** The operator's word that the process of a retired node has ended, so that no revocation need wait for it. Answered {@code Done}. */
     record ConfirmStopped(int node) implements AdminRequest {}
@@ -354,6 +365,14 @@ public sealed interface AdminRequest extends RegistryRequest {
 
     /** Answered {@code RecoveryWait}. */
     record GetRecoveryWait(StreamName stream) implements AdminRequest {}
+
+    /**
+     * Says that a restore has begun on these streams, or has ended there. Meanwhile each counts as waiting if its record may keep appends
+     * out. Answered {@code Done}. Needs the fifth cluster version.
+     */
+    record NoteUnfinished(List<StreamName> streams, boolean areUnfinished) implements AdminRequest {
+        public static final int MAX_STREAMS = CreateStreams.MAX_STREAMS;
+    }
 
     /** Answered {@code ExcludedLast}. Needs the fifth cluster version. */
     record GetLastExclusion(StreamName stream) implements AdminRequest {}

@@ -65,6 +65,14 @@ final class RecoveryCodec {
                 in -> new AdminRequest.GetLastExclusion(StreamName.read(in)),
                 (get, out) -> get.stream().write(out));
         codec.add(
+                11,
+                AdminRequest.NoteUnfinished.class,
+                in -> new AdminRequest.NoteUnfinished(in.list(StreamName::read), in.bool()),
+                (note, out) -> {
+                    out.list(note.streams(), StreamName::write);
+                    out.bool(note.areUnfinished());
+                });
+        codec.add(
                 162,
                 ListAwaitingReset.class,
                 in -> new ListAwaitingReset(Optionals.readName(in), in.fixed32()),
@@ -82,6 +90,14 @@ final class RecoveryCodec {
                 AdminRequest.MarkRestored.class,
                 in -> new AdminRequest.MarkRestored(in.string()),
                 (mark, out) -> out.string(mark.prefix()));
+        codec.add(
+                125,
+                AdminRequest.NoteRestore.class,
+                in -> new AdminRequest.NoteRestore(in.string(), in.string()),
+                (note, out) -> {
+                    out.string(note.savedPrefix());
+                    out.string(note.newPrefix());
+                });
         codec.add(187, AdminRequest.UnmarkRestored.class, in -> new AdminRequest.UnmarkRestored(), (unmark, out) -> {});
         codec.add(
                 189,

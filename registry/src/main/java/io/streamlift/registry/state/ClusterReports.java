@@ -96,6 +96,13 @@ final class ClusterReports {
                 count(StreamCondition.LOST, availability)));
     }
 
+    RegistryReply listNearlyFull() {
+        return new RegistryReply.NearlyFull(NodeList.of(nodes.all().stream()
+                .filter(node -> !node.isRetired() && node.health.nearlyFull())
+                .mapToInt(node -> node.id())
+                .toArray()));
+    }
+
     Unreachable countUnreachable() {
         return new Unreachable(new Availability(nodes, tables.census).countUnreachable());
     }
@@ -225,7 +232,7 @@ final class ClusterReports {
                                         > 0
                                 || zones.isCrowded(shape))
                         && !nodes.needsRecovery(quorum);
-            case WAITING -> availability.mayWait(shape);
+            case WAITING -> availability.isListedAsWaiting(shape);
             case LOST -> nodes.isLost(quorum);
             case MOVING -> shape.isMoving() && !nodes.needsRecovery(quorum);
         };

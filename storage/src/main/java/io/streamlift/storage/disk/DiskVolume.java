@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * node.lock
  * registry-members
- * revoked-tokens
  * reserve        room for a start on a full disk
  * join-token     only while a new node/ waits to be admitted
  * node/          identity, and the files of the journal and the store
@@ -54,6 +53,7 @@ final class DiskVolume implements Volume, AutoCloseable {
     private final FileChannel lock;
     private volatile long usedBytes;
     private volatile long freeBytes;
+    private volatile long sizeBytes;
     private volatile long freeMeasuredNanos;
     private long listAgainNanos = System.nanoTime();
 
@@ -109,17 +109,23 @@ final class DiskVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public long sizeBytes() {
+        return sizeBytes;
+    }
+
+    @Override
     public long freeBytes() {
         return freeBytes;
     }
 
-    /** Refreshes the two sizes. The directory's is refreshed less often if it has so many files that this takes long. */
+    /** Refreshes the sizes. The directory's is refreshed less often if it has so many files that this takes long. */
     void measure() {
         long began = System.nanoTime();
         if (began - listAgainNanos >= 0) {
             usedBytes = sizeOf(root.toFile());
             listAgainNanos = began + Math.min(LISTING_SHARE * (System.nanoTime() - began), MAX_LISTING_PAUSE_NANOS);
         }
+        sizeBytes = root.toFile().getTotalSpace();
         measureFree();
     }
 
@@ -164,7 +170,6 @@ final class DiskVolume implements Volume, AutoCloseable {
                     || name.startsWith(SET_ASIDE)
                     || name.startsWith(JoinToken.NAME)
                     || name.startsWith(DiskStorage.REGISTRY_MEMBERS)
-                    || name.startsWith(DiskStorage.REVOKED_TOKENS)
                     || name.equals(DiskStorage.AUDIT_NOTES)
                     || name.equals(DiskStorage.SAVED_COPIES)
                     || name.startsWith(".")
