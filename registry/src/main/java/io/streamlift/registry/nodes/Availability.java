@@ -32,7 +32,7 @@ public final class Availability {
 
     private final RecordCounts census;
 
-    /** See {@link ExclusionWaits}. It takes a pass over all shapes, which most queries do not need. */
+    /** See {@link UnreportedWaits}. It takes a pass over all shapes, which most queries do not need. */
     private @Nullable BitSet madeToWait;
 
     public Availability(NodeTable nodes, RecordCounts census) {
@@ -72,7 +72,7 @@ public final class Availability {
 
     public Readiness of(int node) {
         if (madeToWait == null) {
-            madeToWait = ExclusionWaits.find(nodes, census);
+            madeToWait = UnreportedWaits.find(nodes, census);
         }
         return nodes.get(node).health.isProven() && !madeToWait.get(node)
                 ? of(node, startedBehindDownPeer)

@@ -122,6 +122,22 @@ class VouchTest {
     }
 
     @Test
+    void aNodeIsNotCalledProvenUntilItHearsThatTheWaitForARetiredDiskHasEnded() {
+        replicate();
+        cutThePower();
+        cluster.runFor(ofSeconds(10));
+        c.retireKeepingDisk();
+        cluster.runFor(ofSeconds(10));
+        assertThat(stream.inspectOn("b").waitsFor().contains(c.id())).isTrue();
+
+        var _ = cluster.vouching().vouch();
+
+        assertThat(cluster.registry().status().nodes().get(b.id() - 1).proven()).isFalse();
+        cluster.runFor(ofSeconds(3));
+        assertThat(cluster.registry().status().nodes().get(b.id() - 1).proven()).isTrue();
+    }
+
+    @Test
     void anIdleStreamExcludesTheDeadNodeInTimeAndItsNodesAreThenProven() {
         replicateAndRest();
         cutThePower();

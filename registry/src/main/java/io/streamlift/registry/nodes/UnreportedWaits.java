@@ -9,22 +9,44 @@ import io.streamlift.registry.table.Shape;
 import java.util.BitSet;
 
 /**
- * Finds the nodes that an exclusion may have made wait since their last heartbeats. If more than two members stay, each counts only beside
- * the others from its vote on, even if its own disk is proven. Any vouched member can ask for that vote at any moment.
+ * Finds the nodes with a replica that may be waiting after a vouch, although their last heartbeats do not show it.
+ *
+ * <ul>
+ *   <li>If more than two members stay in an exclusion, each counts only beside the others from its vote on, even if its own disk is proven.
+ *       Any vouched member can ask for that vote at any moment.
+ *   <li>A node does not count the replicas that wait for a retired disk. They go on waiting until it hears that a vouch has ended that.
+ * </ul>
  */
-final class ExclusionWaits {
+final class UnreportedWaits {
     private static final int FEWEST_THAT_WAIT = 3;
 
-    private ExclusionWaits() {}
+    private UnreportedWaits() {}
 
     static BitSet find(NodeTable nodes, RecordCounts census) {
         BitSet waiting = new BitSet();
         census.forEach((shape, _) -> {
-            if ((hasBegun(nodes, shape) || mayBegin(nodes, shape.quorum())) && !nodes.needsRecovery(shape.quorum())) {
-                shape.quorum().stream().filter(nodes::isUp).forEach(waiting::set);
+            NodeList quorum = shape.quorum();
+            boolean excludes = hasBegun(nodes, shape) || mayBegin(nodes, quorum);
+            long liftedInView = lastChangeOfARetiredDisk(nodes, quorum);
+            if ((excludes || liftedInView > 0) && !nodes.needsRecovery(quorum)) {
+                quorum.stream()
+                        .filter(id -> nodes.isUp(id) && (excludes || nodes.get(id).knownViewVersion < liftedInView))
+                        .forEach(waiting::set);
             }
         });
         return waiting;
+    }
+
+    /** The last view that changed who waits for a member which was retired before it, or 0. */
+    private static long lastChangeOfARetiredDisk(NodeTable nodes, NodeList quorum) {
+        long version = 0;
+        for (int i = 0; i < quorum.size(); i++) {
+            NodeEntry member = nodes.get(quorum.get(i));
+            if (member.isRetired() && member.lossViewVersion > member.retiredViewVersion) {
+                version = Math.max(version, member.lossViewVersion);
+            }
+        }
+        return version;
     }
 
     private static boolean hasBegun(NodeTable nodes, Shape shape) {
