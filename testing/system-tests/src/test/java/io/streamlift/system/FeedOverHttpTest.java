@@ -253,11 +253,13 @@ class FeedOverHttpTest {
     @Test
     void aLimitOfBytesSlowsTheItemsAndRefusesNoAcknowledgement() throws InterruptedException {
         Token token = tokenFor("limited");
-        cluster.cli("token limit " + token.id() + " --bytes 20KiB").succeeded();
         List<String> streams = TestCluster.names("limited/", 4);
         String text = '"' + "x".repeat(50_000) + '"';
         try (SseReader worker = open("limited", token)) {
             String ack = ackOf(worker);
+            cluster.cli("token limit " + token.id() + " --bytes 20KiB").succeeded();
+            String probe = "POST /v1/heads {\"streams\": []" + " ".repeat(30_000) + "}";
+            TestCluster.eventually("the limit holds", () -> secured.status(probe, token) == 429);
 
             streams.forEach(stream -> cluster.blocking.append(stream, List.of(Events.json("large", text))));
 
