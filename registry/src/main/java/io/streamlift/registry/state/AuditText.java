@@ -23,7 +23,7 @@ record AuditText(String action, String detail) {
     }
 
     /** Takes a request that {@link AdminRequest#isAudited}, and the answer with which it succeeded. */
-    static AuditText of(AdminRequest change, RegistryReply reply) {
+    static AuditText of(AdminRequest change, RegistryReply reply, boolean hasFifthVersion) {
         return switch (change) {
             case AdminRequest.Sequenced sequenced -> ofSequenced(sequenced, reply);
             case AdminRequest.CreateToken _ -> new AuditText("token.create", grantsIn(reply));
@@ -40,7 +40,11 @@ record AuditText(String action, String detail) {
                 new AuditText("backup.restore", under(saved) + (renamed.equals(saved) ? "" : ", as '" + renamed + "'"));
             case AdminRequest.MarkRestored(String prefix) -> new AuditText("backup.restore", under(prefix));
             case AdminRequest.MarkSalvage(String prefix, boolean isUnderWay) ->
-                new AuditText("backup.restore", (isUnderWay ? "began" : "ended") + " a restore of " + under(prefix));
+                new AuditText(
+                        "backup.restore",
+                        (isUnderWay ? "began" : "ended")
+                                + (hasFifthVersion ? " a restore of " : " a salvage's restore of ")
+                                + under(prefix));
             case AdminRequest.Rebuild _ -> new AuditText("registry.rebuild", "from the nodes' inventories");
             default -> throw new IllegalArgumentException("the trail does not record " + change);
         };

@@ -25,7 +25,11 @@ record AuditTrail(Tables tables) {
         if (tables.globals.hasFourthVersion()
                 && isSuccess(reply)
                 && (before.isEmpty() || !before.equals(versionOfSubject(change)))) {
-            add(sectionOf(change, delegate), tables.globals.wallMillis, actor, AuditText.of(change, reply));
+            add(
+                    sectionOf(change, delegate),
+                    tables.globals.wallMillis,
+                    actor,
+                    AuditText.of(change, reply, tables.globals.hasFifthVersion()));
         }
         return reply;
     }

@@ -3,6 +3,8 @@ package io.streamlift.registry.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.Actor;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.AuditEntry;
@@ -47,6 +49,18 @@ class AuditTrailTest {
                                 Actor.DIRECT,
                                 "node.retire",
                                 "'n4', by force, accepting a loss of data"));
+    }
+
+    @Test
+    void atTheFourthVersionARestoreIsRecordedInTheWordsOfThatRelease() {
+        Scene old = new Scene(0);
+        old.versions = VersionRange.ofBuild(ClusterVersion.FOURTH);
+        old.add();
+        old.ask(new AdminRequest.MarkSalvage("a/", true));
+
+        assertThat(((RegistryReply.Audit) old.ask(new AdminRequest.ListAudit(0, 100))).entries())
+                .singleElement()
+                .satisfies(entry -> assertThat(entry.detail()).startsWith("began a salvage's restore of "));
     }
 
     @Test
