@@ -63,7 +63,10 @@ class AfterRecoveryTest {
         HttpClient http = HttpClient.newHttpClient();
         try {
             HttpResponse<Stream<String>> response = http.send(request, HttpResponse.BodyHandlers.ofLines());
-            assertThat(response.statusCode()).isEqualTo(200);
+            if (response.statusCode() != 200) {
+                assertThat(response.statusCode()).as("an EventSource could not read that").isNotEqualTo(410);
+                return Integer.toString(response.statusCode());
+            }
             return response.body()
                     .map(line -> line.startsWith("data: {\"error\":\"lost\"") ? LOST : line)
                     .filter(line -> line.startsWith("id: ") || line.equals(LOST))
