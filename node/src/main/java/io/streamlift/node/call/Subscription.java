@@ -90,6 +90,11 @@ public final class Subscription extends Call {
         return named == null || mayBeBack || from <= 0 ? -1 : from - 1;
     }
 
+    /** Whether it asks for a position beyond that end. */
+    public boolean beginsBeyond(long end) {
+        return from > end;
+    }
+
     /** Whether that is the last of these events. */
     public boolean follows(EventBlock events) {
         return LastEvent.of(events).equals(((Request.Subscribe) request()).after());
