@@ -64,7 +64,9 @@ class AfterRecoveryTest {
         try {
             HttpResponse<Stream<String>> response = http.send(request, HttpResponse.BodyHandlers.ofLines());
             if (response.statusCode() != 200) {
-                assertThat(response.statusCode()).as("an EventSource could not read that").isNotEqualTo(410);
+                assertThat(response.statusCode())
+                        .as("an EventSource could not read that")
+                        .isNotEqualTo(410);
                 return Integer.toString(response.statusCode());
             }
             return response.body()
