@@ -8,6 +8,6 @@
 
 **Fix.** The mirror asks every node how old its unconfirmed news is, and has all of them audit their replicas after any loss. [The evidence for the lag](../mirror-evidence.md) has the options.
 
-**Test.** The first three cases of `MirrorLagTest`. `MirrorStormTest` now holds the lag against every acknowledgement, with no allowance, also while the source fails.
+**Test.** The first four cases of `MirrorLagTest`. `MirrorStormTest` now holds the lag against every acknowledgement, with no allowance, also while the source fails.
 
 **Cost.** The lag grows while any node of the source is down and not retired, even if its streams have other replicas. After a node's start, every node seals all its replicas once. A source at cluster version 4 keeps the old lag, and the status says so.

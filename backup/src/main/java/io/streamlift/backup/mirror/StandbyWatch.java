@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 final class StandbyWatch {
     private static final long PERIOD_MILLIS = 1_000;
 
-    /** An answer counts for this long. */
+    /** An answer counts for this long after it has come, however slow the link is. */
     private static final long FRESH_MILLIS = 3 * PERIOD_MILLIS;
 
     private final Cluster standby;
@@ -64,7 +64,7 @@ final class StandbyWatch {
                 }))
                 .whenComplete((_, failure) -> {
                     asking = false;
-                    checkedMillis = failure == null ? askedMillis : checkedMillis;
+                    checkedMillis = failure == null ? clockMillis.getAsLong() : checkedMillis;
                 });
     }
 

@@ -62,6 +62,24 @@ class MirrorLagTest {
     }
 
     @Test
+    void theLastEventOfAnOnlyCopyCountsAsLagAfterItsNodeHasRestarted() {
+        SimStream stream = clusters.source.createStreamOn("d");
+        follow();
+        clusters.feed.collectors().forEach(FeedProcess::pause);
+        stream.appendAndAwaitAck("last");
+        long acknowledgedMillis = clusters.wallMillis();
+        SimNode owner = clusters.source.node("d");
+
+        owner.crash();
+        owner.start();
+        requireTrueLagFor(10, stream, acknowledgedMillis);
+        clusters.feed.collectors().forEach(FeedProcess::resume);
+
+        requireTrueLagFor(15, stream, acknowledgedMillis);
+        assertThat(clusters.report().lagMillis()).isLessThan(2_000);
+    }
+
+    @Test
     void newsThatNoCollectorFetchesCountsAsLag() {
         SimStream stream = clusters.source.createStreamOn("d");
         follow();
