@@ -131,12 +131,17 @@ public final class RequestLimits {
             checkPrefix(list.prefix());
         } else if (request instanceof AdminRequest.SetRetentionDefault set) {
             checkPrefix(set.wanted().prefix());
+        } else if (request instanceof AdminRequest.NoteRestore note) {
+            checkPrefix(note.savedPrefix());
+            checkPrefix(note.newPrefix());
         } else if (request instanceof AdminRequest.MarkRestored mark) {
             checkPrefix(mark.prefix());
         } else if (request instanceof AdminRequest.MarkSalvage mark) {
             checkPrefix(mark.prefix());
         } else if (request instanceof AdminRequest.CreateStreams create) {
             atMost(create.streams().size(), AdminRequest.CreateStreams.MAX_STREAMS, "streams to create at a time");
+        } else if (request instanceof AdminRequest.NoteUnfinished note) {
+            atMost(note.streams().size(), AdminRequest.NoteUnfinished.MAX_STREAMS, "streams to note at a time");
         } else if (request instanceof AdminRequest.FindMetadata find) {
             atMost(find.streams().size(), AdminRequest.ListByPrefix.MAX_LIMIT, "streams to search at a time");
         } else if (request instanceof AdminRequest.GetBackupFacts find) {
