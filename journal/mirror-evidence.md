@@ -33,3 +33,7 @@ That clock does not count a stop of the whole cluster. We first meant `mirror st
 ## Checks
 
 The storm held the lag against acknowledgements only while the source had no faults, and allowed 1.5 s. It now does so always, with no allowance.
+
+The storm also recovers streams by force in both clusters now. One of 46 seeds then never caught up: a node of the standby had restarted after its witness had lost its disk, so it waited for a vouch, and the report rightly named its streams. The storm's operator now vouches in that case.
+
+A mirror of this release never let its lag fall against a source of version 4. It pinged the nodes, and a client keeps the answers to pings for itself. Only a run against real processes of 0.4.0 showed that, since no test asked for the lag before `cluster finalize`. One does now.

@@ -10,4 +10,4 @@
 
 **Test.** `MirrorStepsTest.aPromotedStreamKnowsTheIdsThatTheMirrorMissedAndTakesNewOnesAtOnce`.
 
-**Cost.** Each gap costs the source one more request, which reads the gone events. Both clusters need version 5. The filter is still used at a first copy, for a gap of over 16 pages, and for one with no event after it.
+**Cost.** Each gap costs the source one more request, which reads the gone events. Both clusters need version 5, and only a caller with a mirror's rights on `$feed/` is told the ids. The filter is still used at a first copy, for a gap of over 16 pages, and for one with no event after it.

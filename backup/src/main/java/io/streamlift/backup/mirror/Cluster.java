@@ -132,9 +132,16 @@ final class Cluster {
         return page(bytes, (core, to) -> core.read(stream, from, Integer.MAX_VALUE, false, bytes, changeMillis, to));
     }
 
-    /** One page of stand-ins with the ids of events that are gone. It begins beyond that position if those have been freed. */
+    /** One page of stand-ins with the ids of events that are gone. It begins beyond that position if those have been freed, and is empty if the mirror may not have them. */
     CompletableFuture<Response.Page> goneIds(StreamName stream, long from) {
-        return page(0, (core, to) -> core.goneIds(stream, from, questionMillis, to));
+        return page(
+                0,
+                (core, to) -> core.goneIds(
+                        stream,
+                        from,
+                        questionMillis,
+                        answer -> to.accept(
+                                is(ErrorCode.DENIED, answer) ? new Response.Page(0, 0, EventBlock.EMPTY) : answer)));
     }
 
     /** Empty if the stream shows no event. */

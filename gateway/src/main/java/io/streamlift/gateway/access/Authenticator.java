@@ -258,6 +258,9 @@ public final class Authenticator {
                 var _ = errands.run(caller, errand).thenAccept(answer -> answers.accept(List.of(answer)));
             } else if (needed == null) {
                 allowed.add(request);
+            } else if (asksForGoneIds(request) && !mayMirror(caller)) {
+                denied.add(new Response.Failure(
+                        request.id(), ErrorCode.DENIED, "only a mirror is told the ids of events that are gone"));
             } else {
                 // A recovery is for the admin of the whole cluster, which this caller is not.
                 boolean recovers = request instanceof Request.Restore || request instanceof Request.ReadCopy;
@@ -285,6 +288,15 @@ public final class Authenticator {
             answers.accept(denied);
         }
         return allowed;
+    }
+
+    private static boolean asksForGoneIds(Request request) {
+        return request instanceof Request.Retain retain && retain.intent() == Request.Retain.Intent.ASKS_FOR_GONE_IDS;
+    }
+
+    /** No tenant or worker has these rights on all of the feed's streams. */
+    private static boolean mayMirror(Caller caller) {
+        return caller.may(Right.READ, FeedSetting.PREFIX) && caller.may(Right.APPEND, FeedSetting.PREFIX);
     }
 
     /** For a port that other people's clients use. It asks for no certificate, which would make a browser prompt. */

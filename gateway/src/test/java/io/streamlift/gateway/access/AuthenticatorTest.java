@@ -1,5 +1,7 @@
 package io.streamlift.gateway.access;
 
+import io.streamlift.protocol.feed.FeedSetting;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.access.Grant;
@@ -49,6 +51,35 @@ class AuthenticatorTest {
             assertThat(denied).map(Response::id).containsExactly(3L, 4L, 5L);
             assertThat(admin.may(Right.APPEND, "$feed/7/0")).isFalse();
         }
+    }
+
+    @Test
+    void onlyAMirrorIsToldTheIdsOfGoneEventsAndOnlyOfStreamsThatItMayRead() {
+        List<Request> asked = Stream.of("a/1", "b/1")
+                .<Request>map(name -> Request.Retain.question(
+                        1, StreamName.of(name), 0, false, Request.Retain.Intent.ASKS_FOR_GONE_IDS))
+                .toList();
+        Grant readsFeed = new Grant(Right.READ, "$feed/");
+        Caller tenant = new Caller("tenant", List.of(new Grant(Right.ADMIN, "a/")));
+        Caller worker = new Caller(
+                "worker", List.of(new Grant(Right.READ, ""), readsFeed, new Grant(Right.APPEND, "$feed/7/groups/g/")));
+        Caller mirror = new Caller(
+                "mirror", List.of(new Grant(Right.READ, "a/"), readsFeed, new Grant(Right.APPEND, "$feed/")));
+
+        assertThat(Authenticator.open().screen(tenant, asked, _ -> {})).isEmpty();
+        assertThat(Authenticator.open().screen(worker, asked, _ -> {})).isEmpty();
+        assertThat(Authenticator.open().screen(mirror, asked, _ -> {})).containsExactly(asked.getFirst());
+    }
+
+    @Test
+    void aReaderOfTheFeedMayAskForItsLagButOnlyTheClustersAdminMayAllowExpiry() {
+        Request lag = new Request.AskFeedLag(1, new FeedSetting(7, 2), true);
+        List<Request> asked = List.of(lag, new Request.AllowExpiry(2, 1, 5));
+        Caller tenant = new Caller("tenant", List.of(new Grant(Right.ADMIN, "a/")));
+        Caller reader = new Caller("reader", List.of(new Grant(Right.READ, "$feed/")));
+
+        assertThat(Authenticator.open().screen(tenant, asked, _ -> {})).isEmpty();
+        assertThat(Authenticator.open().screen(reader, asked, _ -> {})).containsExactly(lag);
     }
 
     private static List<Request> tail(boolean create, long user) {

@@ -201,7 +201,8 @@ public sealed interface Request {
             ASKS_FOR_TIMES,
             /**
              * The same, for a {@code Page} of {@linkplain EventBlock#toStandIns stand-ins} for events that are gone, from the position
-             * {@code expected} on. It leaves out those that are too old to be retried, if they have been freed. It needs the fifth cluster version.
+             * {@code expected} on. It leaves out those that are too old to be retried, if they have been freed. It needs the fifth cluster version,
+             * and a mirror's rights.
              */
             ASKS_FOR_GONE_IDS
         }

@@ -72,6 +72,11 @@ class MirrorStormTest {
             clusters.world.every(ofMillis(25), this::write);
             clusters.world.every(ofMillis(150), this::probe);
             clusters.world.every(ofMillis(1_500), this::strike);
+            // An only copy whose node restarts after its witness has lost its disk waits for the operator.
+            clusters.world.every(
+                    ofSeconds(10),
+                    () -> List.of(clusters.source, clusters.standby)
+                            .forEach(cluster -> cluster.vouching().vouchIfTestimonyIsLost()));
         }
 
         void run() {
