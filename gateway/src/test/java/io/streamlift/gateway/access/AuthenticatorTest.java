@@ -1,7 +1,5 @@
 package io.streamlift.gateway.access;
 
-import io.streamlift.protocol.feed.FeedSetting;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.access.Grant;
@@ -10,12 +8,14 @@ import io.streamlift.protocol.client.ClientCodec;
 import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AuthenticatorTest {

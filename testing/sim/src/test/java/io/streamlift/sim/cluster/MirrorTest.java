@@ -448,7 +448,10 @@ class MirrorTest {
         };
         overtake.run();
         assertThat(clusters.report().evidence().asksNodes()).isFalse();
-        assertThat(clusters.source.await(TwoClusters.call(clusters.source, (core, to) -> core.goneIds(stream.name(), 0, 1_000, to))).toString())
+        assertThat(clusters.source
+                        .await(TwoClusters.call(
+                                clusters.source, (core, to) -> core.goneIds(stream.name(), 0, 1_000, to)))
+                        .toString())
                 .contains("REFUSED", "version 5");
 
         List<SimulatedCluster> both = List.of(clusters.source, clusters.standby);
