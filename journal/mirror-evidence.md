@@ -36,4 +36,6 @@ The storm held the lag against acknowledgements only while the source had no fau
 
 The storm also recovers streams by force in both clusters now. One of 46 seeds then never caught up: a node of the standby had restarted after its witness had lost its disk, so it waited for a vouch, and the report rightly named its streams. The storm's operator now vouches in that case.
 
+The stricter storm also found a false lag. A first copy ended with one stream named as behind, and the lag then counted from the mirror's start, though the standby lacked older events of that stream. Such a copy now leaves both lags unknown. Staying in the phase of copying would have been true too, but one lost stream would then have made every promotion need consent.
+
 A mirror of this release never let its lag fall against a source of version 4. It pinged the nodes, and a client keeps the answers to pings for itself. Only a run against real processes of 0.4.0 showed that, since no test asked for the lag before `cluster finalize`. One does now.

@@ -187,6 +187,7 @@ final class Follower implements NoticeHandler {
             return;
         }
         if (hasCopied) {
+            lags.copied();
             owesCopy = false;
             copiedThrough = null;
         } else if (pass != null) {

@@ -44,6 +44,14 @@ final class Lags {
         }
     }
 
+    /** A copy has ended. A stream that it has left behind may never have been on the standby, so no moment is then known. */
+    void copied() {
+        if (streams.hasWaiting()) {
+            caughtUpMillis = context.nowMillis() - MirrorReport.UNKNOWN_LAG_MILLIS;
+            sweptMillis = caughtUpMillis;
+        }
+    }
+
     void passed(long begunMillis) {
         passedMillis = begunMillis;
     }

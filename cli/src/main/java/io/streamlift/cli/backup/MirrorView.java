@@ -78,6 +78,9 @@ record MirrorView(
     }
 
     private static String inWords(double seconds) {
+        if (seconds >= MirrorReport.UNKNOWN_LAG_MILLIS / 1e3) {
+            return "unknown";
+        }
         return seconds < 10 ? String.format(Locale.ROOT, "%.1f s", seconds) : Output.duration(Math.round(seconds));
     }
 

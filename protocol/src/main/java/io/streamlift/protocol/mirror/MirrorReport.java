@@ -37,6 +37,9 @@ public record MirrorReport(
     /** Of each kind. */
     public static final int MAX_PROBLEMS = 100;
 
+    /** A lag of at least this much, which is over thirty years, says that some stream has never been seen to be current. */
+    public static final long UNKNOWN_LAG_MILLIS = 1_000_000_000_000L;
+
     private static final String TYPE = "$mirror-report";
 
     /** Stored by ordinal. */

@@ -183,14 +183,17 @@ class MirrorLagTest {
     void aStreamThatIsHalfRestoredAtTheSourceIsNamed() {
         StreamName name = StreamName.of("half");
         var restore = ForcedRecovery.NONE.thenRestored(2, 100, GoneIds.NONE);
-        follow();
-
         clusters.source
                 .registry()
                 .administer(
                         new AdminRequest.CreateStreams(List.of(new NewStream(name, 1, Retention.EVERYTHING, restore))));
+
+        var _ = clusters.newProcess().mirror("");
         clusters.world.runFor(ofSeconds(15));
 
+        assertThat(clusters.report().lagMillis())
+                .as("the lag, after a first copy that has left a stream behind")
+                .isGreaterThanOrEqualTo(MirrorReport.UNKNOWN_LAG_MILLIS);
         assertThat(clusters.report().problems()).singleElement().satisfies(problem -> {
             assertThat(problem.stream()).isEqualTo(name);
             assertThat(problem.reason()).contains("restore");

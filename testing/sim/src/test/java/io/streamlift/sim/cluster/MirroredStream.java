@@ -140,7 +140,7 @@ final class MirroredStream {
 
     /** Holds one read of the standby against the source's history. It must have all that was acknowledged before that time of day. */
     void requirePrefix(List<StoredEvent> shown, long promisedMillis) {
-        long promisedEnd = acknowledged.floorEntry(promisedMillis).getValue();
+        long promisedEnd = acknowledged.floorEntry(Math.max(0, promisedMillis)).getValue();
         if (shown.isEmpty()) {
             assertThat(deleted || expires || promisedEnd <= mayBeGoneBelow)
                     .as(name + " is empty on the standby")
