@@ -16,7 +16,7 @@
 
 **A retirement must be decided in the same command.** Nodes stop waiting for a retired member as soon as their view shows it. So the former factor is part of a row's shape, and the counts by shape tell the retirement which pairs of nodes must wait. Heartbeats, which it went by before, can be from before the exclusion. An outside test later lost the events in just that way on the release, with a node that started on an empty directory.
 
-**Streams from version 4.** Their rows record nothing. A row with at least two members that is owed more is taken to have excluded in its last settled epoch, and repair then asks for its mark like any other. The counts by shape leave that assumed value out of their keys, so no stored byte changes at the finalize and nothing is scanned.
+**Streams from version 4.** Their rows record nothing. A row with at least two members that is owed more is taken to have excluded in its last settled epoch, and repair then asks for its mark like any other. The counts by shape leave that assumed value out of their keys, so no stored byte changes at the finalize and nothing is scanned. An outside test found the gap in that: under version 4, a wave to factor 3 clears the owed factor. So each sweep also reports a replica of three that still waits for an absent stayer (`AwaitsMark`), and a row that records nothing takes its word. That costs a write in each sweep for as long as such a stream waits, and leaves the gap open for the first seconds after the finalize.
 
 **A rebuilt registry.** The first version lost the fact with the registry, unless an export or an excluded node's inventory showed the owed factor. A second exclusion or a missing directory then lost the events as before. An inventory now says which replicas wait for all that stayed.
 

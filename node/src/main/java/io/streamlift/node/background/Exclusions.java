@@ -3,6 +3,7 @@ package io.streamlift.node.background;
 import io.streamlift.node.leader.Leaders;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.log.Point;
+import io.streamlift.node.log.ReplicaState;
 import io.streamlift.node.peer.Sender;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.peer.StreamMessage.ExclusionRequest;
@@ -41,6 +42,9 @@ public final class Exclusions {
     private static final long ATTEMPT_MILLIS = 500;
 
     private static final int MAX_ATTEMPTS = 4_096;
+
+    /** Only in a quorum of this size can a majority lack an event. */
+    private static final int BARE_MAJORITY_OF_FIVE = 3;
 
     /** Long enough for a peer that has answered on another loop to answer this one's pings. */
     private static final long PRESENT_MILLIS = 2_000;
@@ -223,6 +227,19 @@ public final class Exclusions {
         } else {
             leaders.attend(replica, false);
             done.run();
+        }
+    }
+
+    /** Tells the registry if the replica waits for an absent member that stayed in an exclusion, and may alone have an event. */
+    public void reportWait(ReplicaState state) {
+        StreamRecord record = state.record();
+        if (shard.membership.hasFifthVersion()
+                && state.waitsFor().contains(shard.self())
+                && record.factor() == BARE_MAJORITY_OF_FIVE
+                && !record.quorum().all(shard.peers::isAlive)
+                && !shard.registryClient.isOverloaded()
+                && !shard.registryClient.isOutOfTouch()) {
+            shard.registryClient.changeInBatch(new RecordChange.AwaitsMark(state.stream(), record.epoch()), _ -> {});
         }
     }
 

@@ -100,6 +100,12 @@ public sealed interface RecordChange {
     record MarkCommitted(StreamName stream, int epoch) implements RecordChange {}
 
     /**
+     * Says that the sender's replica has stayed in an exclusion, and still waits for the others in this epoch. The registry may have no trace
+     * of one that came before the fifth cluster version. Leaves the record as it is. Needs that version.
+     */
+    record AwaitsMark(StreamName stream, int epoch) implements RecordChange {}
+
+    /**
      * Asks whether the sender may free a copy that has left. Refused if the stream needs a recovery, or if the copy outranks an
      * {@link Exclusion}. Changes nothing.
      *

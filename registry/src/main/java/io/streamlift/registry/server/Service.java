@@ -162,6 +162,9 @@ final class Service {
             case NodeRequest.Change change
             when change.changes().stream().anyMatch(RecordChange.MarkCommitted.class::isInstance) ->
                 "the end of an exclusion is recorded";
+            case NodeRequest.Change change
+            when change.changes().stream().anyMatch(RecordChange.AwaitsMark.class::isInstance) ->
+                "an earlier exclusion is recorded";
             case AdminRequest.NoteUnfinished _ -> "half-restored streams are counted";
             case NodeRequest.Change change
             when change.changes().stream().anyMatch(RecordChange.CreateForSubscriber.class::isInstance) ->

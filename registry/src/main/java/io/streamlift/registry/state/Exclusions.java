@@ -1,5 +1,6 @@
 package io.streamlift.registry.state;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Rank;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -74,6 +75,9 @@ final class Exclusions {
                 last.then(exclude.exclusion().epoch(), row.record().factor());
             case RecordChange.Promote _ -> last.withMarkCommitted();
             case RecordChange.MarkCommitted mark when last.isCoveredBy(mark.epoch()) -> last.withMarkCommitted();
+            case RecordChange.AwaitsMark wait
+            when wait.epoch() == row.record().epoch() && (row.recordedExclusion() == null || last.epoch() == 0) ->
+                LastExclusion.assumed(row.record(), Limits.MAX_FACTOR);
             default -> last;
         };
     }

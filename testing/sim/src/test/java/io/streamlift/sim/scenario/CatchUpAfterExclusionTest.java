@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.registry.Selection;
+import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.registry.rebuild.RebuildPlan;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimNode;
@@ -100,6 +102,20 @@ class CatchUpAfterExclusionTest {
     @Test
     void norDoesOneIfTheExclusionCameBeforeTheClusterWasFinalized() {
         requireRecoveryWithoutTheWholeMember(breakOffTheCatchUpAndFinalize());
+    }
+
+    @Test
+    void norIfAWaveHadTakenItsOwedFactorByThen() {
+        cluster.registry().foundAtVersion(ClusterVersion.FOURTH);
+        SimStream stream = breakOffTheCatchUp(FIVE);
+        cluster.startWave(WaveSpec.of(Selection.EVERYTHING, 3));
+        cluster.runFor(ofSeconds(10));
+        assertThat(cluster.registry().lastExclusionOf(stream).awaitsMark()).isFalse();
+
+        cluster.registry().finalizeVersion();
+        cluster.runFor(ofSeconds(3));
+
+        requireRecoveryWithoutTheWholeMember(stream);
     }
 
     private void requireRecoveryWithoutTheWholeMember(SimStream stream) {
