@@ -89,6 +89,9 @@ final class Wiper {
 
     private Moment covering;
 
+    /** No earlier than the time of day that storage keeps for the next boot. */
+    private long savedMillis;
+
     // These go by the monotonic clock.
     private final long startedMillis;
     private long restUntilMillis;
@@ -115,14 +118,17 @@ final class Wiper {
         restUntilMillis = startedMillis + shortRestMillis;
         began = clock.now();
         covering = began;
+        savedMillis = storage.wipedBeforeMillis();
         // A directory holds nothing before its first boot.
-        covered = home.membership.boot() == 1
-                ? began.minus(WipeClock.TOLERANCE_MILLIS)
-                : clock.restore(storage.wipedBeforeMillis());
+        covered = home.membership.boot() == 1 ? began.minus(WipeClock.TOLERANCE_MILLIS) : clock.restore(savedMillis);
     }
 
     void tick() {
         noteGoneEvents();
+        if (covered != null && clock.latestToSave(covered) < savedMillis - WipeClock.TOLERANCE_MILLIS) {
+            // Both times of day have been set back, and the next boot will have no timer to show that.
+            takeBackSaved(clock.latestToSave(covered) - SLACK_MILLIS);
+        }
         long known = covered == null ? home.nowMillis() - startedMillis : ageMillis();
         home.stats.set(Stat.WIPE_OVERDUE_SECONDS, Math.max(0, known - withinMillis) / 1000);
         if (proof != null) {
@@ -167,7 +173,7 @@ final class Wiper {
                 covered == null ? Response.Wiped.NEVER : Math.max(0, ageMillis() - waitedMillis),
                 withinMillis,
                 obstacle == null ? progress : obstacle,
-                home.host.savedCopies().count(),
+                home.host.savedCopies().countWithDrafts(),
                 storage.countSetAside());
     }
 
@@ -266,20 +272,20 @@ final class Wiper {
                 0,
                 afterSealing(next -> next.nextOnce(last -> {
                     noteGoneEvents();
-                    long savedMillis =
-                            covering.orEarlier(began.minus(TAKEN_BACK_MILLIS)).toSave();
+                    long coversMillis = obstacle == null
+                            ? covering.orEarlier(began.minus(TAKEN_BACK_MILLIS)).toSave()
+                            : 0;
                     home.storage.wipe(
-                            Wiper::floorOf,
-                            obstacle == null ? savedMillis : 0,
-                            wiped -> last.endPass(() -> end(wiped)));
+                            Wiper::floorOf, coversMillis, wiped -> last.endPass(() -> end(wiped, coversMillis)));
                 })));
     }
 
-    private void end(boolean wiped) {
+    private void end(boolean wiped, long coversMillis) {
         obstacle = wiped ? obstacle : "a damaged file cannot be rewritten until a peer has mended it";
         progress = "";
         if (obstacle == null) {
             covered = covering;
+            savedMillis = coversMillis;
             home.stats.count(Stat.WIPES);
         } else {
             LOG.warn("Erased or deleted events may still be in this node's files: {}", obstacle);
@@ -299,9 +305,14 @@ final class Wiper {
             covered = covered == null ? null : covered.orEarlier(appended);
             covering = covering.orEarlier(appended);
             if (ageMillis + SLACK_MILLIS > TAKEN_BACK_MILLIS) {
-                home.storage.takeBackWipe(appended.toSave());
+                takeBackSaved(appended.toSave());
             }
         }
+    }
+
+    private void takeBackSaved(long millis) {
+        savedMillis = Math.min(savedMillis, millis);
+        home.storage.takeBackWipe(millis);
     }
 
     private static long floorOf(SealedState replica) {

@@ -70,6 +70,9 @@ final class RequestCodec {
     private static final int ASKS_FOR_TIMES = 16;
     private static final int ASKS_FOR_GONE_IDS = 8;
 
+    /** Only a read has this, and only a subscription is lazy. */
+    private static final int WANTS_BOUNDS = LAZY;
+
     /** Only a subscription has this, and only a read is backward. */
     private static final int HAS_SEEN_EPOCH = BACKWARD;
 
@@ -109,7 +112,12 @@ final class RequestCodec {
                 out.varint(append.onlyInEpoch());
             }
         } else if (request instanceof Request.Read read) {
-            writeRouted(READ, read, read.backward() ? BACKWARD : 0, read.from(), out);
+            writeRouted(
+                    READ,
+                    read,
+                    (read.backward() ? BACKWARD : 0) | (read.wantsBounds() ? WANTS_BOUNDS : 0),
+                    read.from(),
+                    out);
             out.varint(read.limit());
         } else if (request instanceof Request.Subscribe subscribe) {
             LastEvent after = subscribe.after();
@@ -374,7 +382,8 @@ final class RequestCodec {
         if (position == Request.END && !backward) {
             throw new Rejection(id, ErrorCode.INVALID, "a forward read needs a position");
         }
-        return new Request.Read(id, name(id, name), epoch, insist, position, amount, backward);
+        return new Request.Read(
+                id, name(id, name), epoch, insist, position, amount, backward, (flags & WANTS_BOUNDS) != 0);
     }
 
     private static StreamName name(long id, byte[] utf8) {
