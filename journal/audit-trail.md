@@ -33,11 +33,11 @@ For a node that stops, an answer now waits until the registry has its note, or u
 |---|---|
 | A record in the node's journal | It needs a new tag, so it would wait for `cluster finalize`, and the journal's records belong to streams. |
 | Write an intent before each request | It would also cover a request that is never answered. But it puts a flush before each erasure, and holds up the requests behind it. No client of ours reports a deletion as done unless the node that made it says so, and a retried erasure is noted where it is answered. |
-| **A file of the waiting notes, written only if they still wait after 50 ms** | With a working registry nothing is written. The file is replaced whole, which is about 1 MB at the limit of 10,000 notes. 0.4.0 ignores it. |
+| **A file of the waiting notes, written only if some wait 50 ms later** | With a working registry, a lone erasure writes nothing. The file is replaced whole, which is about 1 MB at the limit of 10,000 notes. 0.4.0 ignores it. |
 
 A first draft numbered a batch when it was sent. A stale file could then put a note under a number that the registry had already taken, and the note would be dropped as a repeat. A note now gets its batch when it is added.
 
-**Cost.** While the registry is down, an erasure waits for the longer of 150 ms and two flushes. If the disk fails too, it ends as "unknown" after 1.5 s. A restore and a mirror now add an entry for each deleted stream and each batch of erasures that they copy.
+**Cost.** While the registry is down, an erasure waits for the longer of 150 ms, and 50 ms and two flushes. The median of 60 such erasures over HTTP was 189 ms, on a crowded machine. If the disk fails too, it ends as "unknown" after 1.5 s. A restore and a mirror now add an entry for each deleted stream and each batch of erasures that they copy.
 
 **What is left.** A note is lost if its node's disk is lost while the registry is still down. A plain cluster believes any client that says it is a node's own.
 
@@ -52,4 +52,4 @@ So each node judges by itself. At first it went only by its own time of day, so 
 | The later of the node's and the registry's time | One leader with a wrong clock would shut the tokens out of all nodes, and a step back of both would revive them. |
 | **Also count on the monotonic clock, from when the node first saw the token** | It starts from the registry's time at that moment, which counts as long as one other reading agrees. A token also ends once its whole lifetime has passed since then. |
 
-If both clocks are ahead when a node first sees a token, and are corrected later, the node cannot tell that from a step back. It keeps refusing the token until it restarts. If both have stepped back before a node starts, the token works there for at most its lifetime.
+If both clocks are ahead when a node first sees a token, and are corrected later, the node cannot tell that from a step back. It keeps refusing the token until it restarts. If both have stepped back before a node starts, the token works there for at most its lifetime. A run on real processes found one more case: a node started with a slow clock, and the registry's then stepped back too, which looked like a correction. So a node's clock that shows a time before the token's creation no longer counts as a second reading.

@@ -59,8 +59,13 @@ final class TokenExpiry {
         if (seen == null) {
             return false;
         }
-        // The registry's time at the sighting counts if either this node's agreed then, or the registry's still does.
-        long offsetMillis = Math.min(seen.registryOffsetMillis, Math.max(seen.ownOffsetMillis, registryOffsetMillis));
+        // The registry may have been ahead at the sighting. That is believed only if this node's time then, unless it
+        // was before the token's
+        // creation, and the registry's now both say so.
+        boolean wasSlow = seen.timerMillis + seen.ownOffsetMillis < token.createdMillis();
+        long offsetMillis = wasSlow
+                ? seen.registryOffsetMillis
+                : Math.min(seen.registryOffsetMillis, Math.max(seen.ownOffsetMillis, registryOffsetMillis));
         long nowMillis = timerMillis();
         return token.hasExpiredAt(nowMillis + offsetMillis)
                 || token.hasExpiredAt(token.createdMillis() + nowMillis - seen.timerMillis);

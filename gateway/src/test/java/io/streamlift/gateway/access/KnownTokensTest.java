@@ -229,6 +229,20 @@ class KnownTokensTest {
     }
 
     @Test
+    void aNodeThatStartedWithASlowClockRevivesNoTokenWhenTheRegistryStepsBackToo() throws Exception {
+        wallMillis.set(-3_600_000);
+        tokens.heardTime(30_000);
+        CompletableFuture<Caller> first = tokens.identify(token);
+        asked.take().complete(new RegistryReply.Tokens(1, List.of(info.expiringAt(20_000))));
+        assertThat(kindOf(first)).isEqualTo(Denial.Kind.UNIDENTIFIED);
+
+        tokens.heardTime(-3_600_000);
+        pass(100);
+
+        assertThat(kindOf(tokens.identify(token))).isEqualTo(Denial.Kind.UNIDENTIFIED);
+    }
+
+    @Test
     void aRegistryWhoseClockJumpsAheadEndsNoToken() throws Exception {
         Caller caller = learnExpiring(20_000);
         tokens.heardTime(3_600_000);
