@@ -56,11 +56,11 @@ public record LastExclusion(int epoch, int formerFactor) {
     }
 
     public static LastExclusion read(WireReader in) {
-        return new LastExclusion(in.varint(), in.u8());
+        return new LastExclusion(in.varint(), in.varint());
     }
 
     public void write(WireWriter out) {
         out.varint(epoch);
-        out.u8(formerFactor);
+        out.varint(formerFactor);
     }
 }
