@@ -10,6 +10,8 @@ import io.streamlift.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +51,18 @@ public record GroupCheckpoint(
      * that works for the group reads with every right. The result takes no more memory than a worker's own checkpoint.
      */
     public static GroupCheckpoint decode(byte[] bytes, FeedSetting feed) {
-        long room = Tally.maxCheckpointBytes(feed.partitions());
+        int room = Tally.maxCheckpointBytes(feed.partitions());
         requireRoom(room - bytes.length);
+        return read(bytes, room, feed::announces);
+    }
+
+    /** For one that {@link #decode} has passed, or that this worker has encoded since. That may have made it a little larger. */
+    static GroupCheckpoint decodeChecked(byte[] bytes) {
+        return read(bytes, Long.MAX_VALUE, _ -> true);
+    }
+
+    private static GroupCheckpoint read(byte[] bytes, long roomBytes, Predicate<StreamName> isAnnounced) {
+        long room = roomBytes;
         WireReader in = new WireReader(bytes);
         String prefix = readPrefix(in);
         long position = readPosition(in);
@@ -59,7 +71,7 @@ public record GroupCheckpoint(
             Notice rest = Notice.read(in);
             room -= Backlog.checkpointBytes(rest.stream());
             requireRoom(room);
-            requireSound(feed.announces(rest.stream())
+            requireSound(isAnnounced.test(rest.stream())
                     && rest.stream().toString().startsWith(prefix)
                     && isPosition(rest.from())
                     && isPosition(rest.toExclusive())

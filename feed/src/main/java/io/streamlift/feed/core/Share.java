@@ -68,7 +68,7 @@ final class Share implements Lease.Holder {
         } else if (lease.isHeld()) {
             beginIfSafe();
         } else if (mayTake && lease.isFree() && lease.mayWrite()) {
-            GroupCheckpoint last = GroupCheckpoint.decode(lease.lastCheckpoint(), worker.feed());
+            GroupCheckpoint last = GroupCheckpoint.decodeChecked(lease.lastCheckpoint());
             lease.take(last.markedAs(incarnation).encode());
         }
     }
@@ -126,7 +126,7 @@ final class Share implements Lease.Holder {
         if (driver.nowMillis() < lease.safeUntilMillis()
                 && (neededBytes == 0 || worker.memory().hasRoomFor(neededBytes) || !isWorkerAtWork.getAsBoolean())) {
             Tenure tenure = new Tenure(driver.clockMillis(), lease.safeUntilMillis(), this::releaseIfOver);
-            GroupCheckpoint from = GroupCheckpoint.decode(progress, worker.feed());
+            GroupCheckpoint from = GroupCheckpoint.decodeChecked(progress);
             reader = new PartitionReader(worker, index, incarnation, from, tenure);
             isReaderCurrent = true;
             progress = new byte[0];
@@ -166,7 +166,7 @@ final class Share implements Lease.Holder {
 
     @Override
     public void acquired(byte[] checkpoint) {
-        goOnFrom(GroupCheckpoint.decode(checkpoint, worker.feed()));
+        goOnFrom(GroupCheckpoint.decodeChecked(checkpoint));
     }
 
     @Override

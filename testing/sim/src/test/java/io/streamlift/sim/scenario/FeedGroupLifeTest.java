@@ -188,7 +188,7 @@ class FeedGroupLifeTest {
     @Test
     void aGroupOfTheFourthReleaseGoesOnWithItsProgress() {
         SimFeed feed = enable(2, ofDays(1));
-        IntStream.range(0, 2).forEach(partition -> writeLease(feed, partition, LeaseEvent.NOBODY, oldCheckpoint()));
+        IntStream.range(0, 2).forEach(partition -> writeLease(feed, partition, LeaseEvent.NOBODY, oldCheckpoint(List.of())));
         stream.appendAndAwaitAck("meanwhile");
         cluster.runFor(ofSeconds(2));
 
@@ -211,7 +211,7 @@ class FeedGroupLifeTest {
     void aWorkerOfTheFourthReleaseHasItsPartitionTakenUnasked() {
         SimFeed feed = start(2);
         rest(feed);
-        IntStream.range(0, 2).forEach(partition -> writeLease(feed, partition, 7, oldCheckpoint()));
+        IntStream.range(0, 2).forEach(partition -> writeLease(feed, partition, 7, oldCheckpoint(List.of())));
 
         FeedProcess worker = join(feed);
         cluster.runFor(ofSeconds(7));
@@ -230,6 +230,29 @@ class FeedGroupLifeTest {
         writeLease(feed, 0, owner, new GroupCheckpoint(0, "", cursor, List.of(secret), 0, 0).encode());
 
         assertThat(codeOf(feed.workers().getFirst())).isEqualTo(ErrorCode.INVALID);
+    }
+
+    @Test
+    void aCheckpointOfTheLargestSizeIsTakenUpThoughItGrowsWhenItIsSaved() {
+        int largestBytes = 768 << 10;
+        SimFeed feed = start(1);
+        rest(feed);
+        List<Notice> unfinished = new ArrayList<>();
+        IntStream.range(1_000, 6_868).forEach(number -> unfinished.add(longNotice("x".repeat(96) + number)));
+        unfinished.add(longNotice("z".repeat(largestBytes - oldCheckpoint(unfinished).length - 34)));
+        assertThat(oldCheckpoint(unfinished)).hasSize(largestBytes);
+        writeLease(feed, 0, LeaseEvent.NOBODY, oldCheckpoint(unfinished));
+
+        FeedProcess worker = join(feed);
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(worker.partitionsHeld()).isOne();
+    }
+
+    /** Beside its name it takes 34 bytes, which is more than a worker reckons with. */
+    private static Notice longNotice(String stream) {
+        long far = 1L << 62;
+        return new Notice(StreamName.of(stream), Integer.MAX_VALUE, Notice.NO_CUT, far, false, far, far);
     }
 
     /** The simulator fails if a worker begins an item after another has gone on with its stream. */
@@ -380,11 +403,11 @@ class FeedGroupLifeTest {
     }
 
     /** At the first position, as 0.4.0 saves it. */
-    private static byte[] oldCheckpoint() {
+    private static byte[] oldCheckpoint(List<Notice> unfinished) {
         WireWriter out = new WireWriter();
         out.string("");
         out.varint(0);
-        out.varint(0);
+        out.list(unfinished, Notice::write);
         out.fixed64(Long.MAX_VALUE);
         out.varint(0);
         return out.toByteArray();
