@@ -12,4 +12,8 @@
 
 **Wrong guess.** Trusting earlier positions once the file had been seen to match the stream looked safe. But a second run of a renumbered import matches what the first has stored.
 
+**Found in the fix.** An outside test of the fix, by a model, showed that a true export can break that rule. Once a count has overtaken it, it reads on into erasures whose events it has already written whole, and the import then stopped for good. Exports of 0.4.0 have such lines too, so the import must tell them from renumbered ones, and `ImportedErasures` does that by the order of reading. The test is `ImportedErasuresTest`.
+
+**What remains.** Lines carry nothing that ties an erasure to its events' ids. So the wrong line can still be erased in a file that begins after position 0, if the erased line itself was taken out, or if the lines were renumbered upwards onto a stream that shows no events.
+
 **Cost.** A true export that begins after an erased position no longer erases that in a stream which has it. The command says how to do so by hand. An import keeps each erased position in memory.

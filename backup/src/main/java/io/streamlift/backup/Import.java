@@ -21,16 +21,16 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores events that come from elsewhere, with their own ids and times. Streams may be interleaved. Each event has a fixed position, so an
- * import can be repeated, and stores nothing twice. It changes the content of no event but one that it is given as erased.
+ * import can be repeated, and stores nothing twice. It changes the content of no event that it is not given.
  */
 public final class Import {
     private static final int BATCH_BYTES = 32 << 20;
@@ -47,11 +47,9 @@ public final class Import {
         /** Whether one of those births is not what the leader would make of the events' times. */
         boolean measured;
 
-        /** The positions that were given with no content to lose. */
-        Set<Long> erased = Set.of();
-
-        /** The positions before the first that was given, which an erasure among the unsent events names. */
-        List<Long> erasedEarlier = List.of();
+        /** Null until a line is erased or an erasure. */
+        @Nullable
+        ImportedErasures erasures;
 
         final long firstPosition;
         long lastSentBirthMillis;
@@ -73,21 +71,10 @@ public final class Import {
             nextPosition = firstPosition;
         }
 
-        /** Whoever renumbers a stream's events may forget the lists of its erasures, which would then name other events. */
         void checkErasure(StoredEvent event) {
-            for (long target : event.erases()) {
-                if (target < firstPosition) {
-                    erasedEarlier = erasedEarlier.isEmpty() ? new ArrayList<>() : erasedEarlier;
-                    erasedEarlier.add(target);
-                } else if (!erased.contains(target)) {
-                    throw new IllegalArgumentException(
-                            "this erasure names position " + target + " of " + stream
-                                    + ", but no earlier line has that as erased; if you have renumbered the stream's events, change its list too");
-                }
-            }
             if (event.kind() != StoredEvent.Kind.ORDINARY) {
-                erased = erased.isEmpty() ? new HashSet<>() : erased;
-                erased.add(nextPosition);
+                erasures = erasures == null ? new ImportedErasures(firstPosition) : erasures;
+                erasures.add(nextPosition, event);
             }
         }
 
@@ -110,7 +97,6 @@ public final class Import {
         void forgetSent() {
             lastSentBirthMillis = births.getLast();
             measured = false;
-            erasedEarlier = List.of();
             events = new ArrayList<>(0);
             births = new ArrayList<>(0);
         }
@@ -137,7 +123,7 @@ public final class Import {
     }
 
     /**
-     * Takes the next event. Throws {@link IllegalArgumentException} if it is too large, does not follow the one before, or erases an event that was given whole.
+     * Takes the next event. Throws {@link IllegalArgumentException} if it is too large, does not follow the one before, or is an erasure that no export would have.
      *
      * @param event with {@link StreamliftClient#ANY_POSITION} it follows the stream's last event in this import, or else goes at 0
      * @param hasId if not, it is given one that is the same in every run
@@ -219,7 +205,9 @@ public final class Import {
         try {
             if (!pending.failed) {
                 TargetStream target = targetOf(pending);
-                pending.erasedEarlier.forEach(target::requireNoContentAt);
+                if (pending.erasures != null) {
+                    pending.erasures.requireFit(target);
+                }
                 for (int from = 0; from < events.size(); ) {
                     EventBlock page = pageOf(events.subList(from, events.size()));
                     target.put(pending.firstUnsent() + from, page, pending.birthsOf(from, page.count()));
