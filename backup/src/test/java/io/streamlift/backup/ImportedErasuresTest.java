@@ -1,5 +1,6 @@
 package io.streamlift.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +12,9 @@ import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ImportedErasuresTest {
     @Test
     void anExportThatIsOvertakenAmidErasuresIsTaken() {
+        int withWholeTarget = 0;
         for (int seed = 0; seed < 200; seed++) {
             List<StoredEvent> lines = exportAmidErasures(new Random(seed));
             ImportedErasures erasures = new ImportedErasures(lines.getFirst().position());
@@ -30,7 +34,14 @@ class ImportedErasuresTest {
                             .forEach(line -> erasures.add(line.position(), line)))
                     .as("seed %d", seed)
                     .doesNotThrowAnyException();
+            Set<Long> named =
+                    lines.stream().flatMap(line -> line.erases().stream()).collect(Collectors.toSet());
+            withWholeTarget +=
+                    lines.stream().anyMatch(line -> !line.erased() && named.contains(line.position())) ? 1 : 0;
         }
+        assertThat(withWholeTarget)
+                .as("exports with an erasure of a whole line")
+                .isGreaterThan(20);
     }
 
     @ParameterizedTest
@@ -49,7 +60,7 @@ class ImportedErasuresTest {
         stream.append(20, 20);
         stream.beforeRead.put(1, () -> {
             stream.append(10);
-            stream.first = 10;
+            stream.first = 13;
         });
         IntStream.rangeClosed(2, 20)
                 .forEach(read -> stream.beforeRead.put(read, () -> stream.erase(random.nextInt(50))));
