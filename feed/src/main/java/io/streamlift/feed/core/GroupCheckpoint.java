@@ -4,6 +4,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
@@ -11,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import io.streamlift.protocol.stream.StreamName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,7 @@ public record GroupCheckpoint(
 
     /** For one that {@link #decode} has passed, or that this worker has encoded since. That may have made it a little larger. */
     static GroupCheckpoint decodeChecked(byte[] bytes) {
-        return read(bytes, Long.MAX_VALUE, _ -> true);
+        return read(bytes, Long.MAX_VALUE, stream -> true);
     }
 
     private static GroupCheckpoint read(byte[] bytes, long roomBytes, Predicate<StreamName> isAnnounced) {

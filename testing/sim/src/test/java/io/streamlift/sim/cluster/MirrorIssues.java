@@ -1,10 +1,14 @@
 package io.streamlift.sim.cluster;
 
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.streamlift.feed.item.FeedItem;
 import io.streamlift.sim.known.ExpectedToFail;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -40,5 +44,29 @@ class MirrorIssues {
                         .await(TwoClusters.read(clusters.standby, stream.name))
                         .orElseThrow())
                 .isNotEmpty();
+    }
+
+    @Test
+    void aGroupThatLaggedFurtherThanTheStandbysFeedKeepsIsTold() {
+        clusters.loseStandbyNodes(node -> node.name().equals("z"));
+        SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofMinutes(1)));
+        List<FeedItem> items = new ArrayList<>();
+        feed.onHandled(items::add);
+        clusters.standby.runUntil(feed::isActive);
+        feed.addCollector();
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        FeedProcess worker = clusters.feed.addWorker();
+        clusters.source.runUntil(clusters.feed::hasGroup);
+        worker.kill();
+        clusters.source.stream("s").appendAndAwaitAck("unhandled");
+        clusters.world.runFor(ofMinutes(3));
+        assumeTrue(clusters.standby.await(clusters.newProcess().promote(false)));
+
+        feed.addWorker();
+        clusters.standby.runUntil(feed::hasGroup);
+        clusters.world.runFor(ofMinutes(1));
+
+        assertThat(items).isNotEmpty();
     }
 }

@@ -188,7 +188,8 @@ class FeedGroupLifeTest {
     @Test
     void aGroupOfTheFourthReleaseGoesOnWithItsProgress() {
         SimFeed feed = enable(2, ofDays(1));
-        IntStream.range(0, 2).forEach(partition -> writeLease(feed, partition, LeaseEvent.NOBODY, oldCheckpoint(List.of())));
+        IntStream.range(0, 2)
+                .forEach(partition -> writeLease(feed, partition, LeaseEvent.NOBODY, oldCheckpoint(List.of())));
         stream.appendAndAwaitAck("meanwhile");
         cluster.runFor(ofSeconds(2));
 
