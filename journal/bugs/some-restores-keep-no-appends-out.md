@@ -10,4 +10,6 @@
 
 **Tests.** `KilledRestoreTest.aStreamWithANewNameTakesAppendsOnlyOnceItIsWholeAndThenNeedsNoReset`, `StreamModesTest.aStreamThatWasRecoveredEmptyTakesNoAppendWhileItsOwnBackupFillsIt` and `FirstRecordTest`.
 
+**Found in the fix.** An outside test, by a model, killed the restore of a second generation and ran that of the first again. It exited with 0, though the stream stayed half restored, since only the restore's `source` was compared and a later generation raises the `cut`. Such a restore now names the stream.
+
 **Cost.** A restore with `--as` reads each stream's saved events twice, as other restores do, and changes each record once more. That was not timed.

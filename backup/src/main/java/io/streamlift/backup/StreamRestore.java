@@ -139,6 +139,11 @@ final class StreamRestore {
                         || record.recovery().source() == ForcedRecovery.NO_CUT
                         || record.recovery().source() <= Math.max(state.nextPosition(), saved.nextPosition()),
                 "from an unfinished restore of a later backup");
+        // A later generation raises only the cut, and this backup would leave the stream short of that.
+        require(
+                !record.recovery().isOfRestoredStream()
+                        || !record.recovery().isUnfinishedAt(Math.max(state.nextPosition(), saved.owedEnd())),
+                "from an unfinished restore of a later backup");
         // Its record would let a tail pass over events that a recovery between the two backups has changed.
         ForcedRecovery last = record.recovery();
         boolean isUnfinished =

@@ -80,6 +80,8 @@ class KilledRestoreTest {
             }
             killRestore(fresh, renaming, "t", FIRST_EVENTS);
             assertThat(appendInHaste(fresh, "t")).isNotInstanceOf(AppendResult.Appended.class);
+            fresh.cli("backup restore " + renaming + " --generation 1")
+                    .failedSaying("from an unfinished restore of a later backup");
 
             assertThat(fresh.cli("backup restore " + renaming).succeeded().err())
                     .doesNotContain("confirm-reset");
