@@ -295,7 +295,10 @@ class ImportTest {
                         new NewStream(STREAM, 1, Retention.EVERYTHING, ForcedRecovery.NONE.thenRestored(9, 0, gone)))));
         cluster.node("a").skewClock(Duration.ofMinutes(minutes));
 
-        assertThat(appendAnywhere(cluster, retry)).isInstanceOf(Response.Failure.class);
+        // The client tries until its deadline, which must come before the simulator's.
+        assertThat(cluster.client()
+                        .callUnchecked((core, to) -> core.append(STREAM, Request.ANY_POSITION, retry, 30_000, to)))
+                .isInstanceOf(Response.Failure.class);
         cluster.runFor(Duration.ofMinutes(4));
         assertThat(appendAnywhere(cluster, retry)).isInstanceOf(Response.Appended.class);
     }
