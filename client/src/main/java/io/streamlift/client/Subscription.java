@@ -93,7 +93,7 @@ public final class Subscription implements AutoCloseable {
                 listener.onStart(Checkpoint.awaiting(from));
             } else if (from == 0) {
                 listener.onStart(new Checkpoint(0, 0, null));
-            } else if (named != null) {
+            } else if (named != null && !named.equals(LastEvent.DELETED)) {
                 listener.onStart(new Checkpoint(from, Math.max(1, epoch), named));
             } else {
                 heldBack = new ArrayList<>(1);

@@ -2,6 +2,7 @@ package io.streamlift.gateway;
 
 import io.streamlift.client.ClientHooks;
 import io.streamlift.client.HeadWithEvent;
+import io.streamlift.client.ReadPage;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.protocol.budget.Budget;
 import io.streamlift.protocol.client.ErrorCode;
@@ -17,6 +18,12 @@ import java.util.function.LongFunction;
 /** Calls that an API makes with an admitted request's client, and that applications cannot make. */
 public final class NodeCalls {
     private NodeCalls() {}
+
+    /** A read that also tells whether it has reached an end of the stream. */
+    public static CompletableFuture<ReadPage> readPage(
+            StreamliftClient client, String stream, long from, int limit, boolean backward) {
+        return ClientHooks.readPage(client, stream, from, limit, backward);
+    }
 
     /** Pins each event in that share as it arrives. A stream whose event finds no room fails as refused. */
     public static CompletableFuture<List<HeadWithEvent>> headsWithLastEvents(

@@ -4,10 +4,10 @@ import io.streamlift.cli.session.Output;
 import io.streamlift.cli.session.Session;
 import io.streamlift.cli.session.Target;
 import io.streamlift.client.BlockingClient;
-import io.streamlift.client.ClientHooks;
 import io.streamlift.client.Kept;
 import io.streamlift.client.ReadPage;
 import io.streamlift.client.StreamliftClient;
+import io.streamlift.gateway.NodeCalls;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.time.Instant;
@@ -114,7 +114,6 @@ public final class ReadCommand implements Runnable {
     /** One page of the node's, so that each has a deadline of its own on a narrow link or under a token's limit. */
     private ReadPage read(StreamliftClient client, long position, long left) {
         int count = Math.clamp(left, 0, PAGE_EVENTS);
-        return BlockingClient.await(
-                ClientHooks.readPage(client.withMaxReadBytes(1), stream, position, count, backward));
+        return BlockingClient.await(NodeCalls.readPage(client.withMaxReadBytes(1), stream, position, count, backward));
     }
 }

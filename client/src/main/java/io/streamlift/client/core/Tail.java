@@ -236,7 +236,8 @@ public final class Tail extends StreamCall {
     private void opened(Response.Subscribed subscribed, Link on) {
         boolean skips = subscribed.from() > nextPosition;
         reached |= skips || subscribed.from() <= subscribed.end();
-        lastEvent = skips ? null : lastEvent;
+        // That an event was deleted holds only in its epoch: a recovery or a restore may have brought it back.
+        lastEvent = skips || LastEvent.DELETED.equals(lastEvent) ? null : lastEvent;
         seenInEpoch = epochOf(subscribed);
         nextPosition = subscribed.from();
         if (!open) {

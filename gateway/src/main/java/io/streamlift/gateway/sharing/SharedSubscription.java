@@ -189,7 +189,9 @@ final class SharedSubscription implements SubscriptionListener {
         if (reached != null && reached.nextPosition() == position) {
             return reached.lastEvent();
         }
-        return asked.from() == position ? asked.lastEvent() : null;
+        // A later recovery or restore may have brought a deleted event back.
+        boolean mayBeBack = LastEvent.DELETED.equals(asked.lastEvent()) && recoveryEpoch > asked.recoveryEpoch();
+        return asked.from() == position && !mayBeBack ? asked.lastEvent() : null;
     }
 
     void remove(SharedTail tail) {

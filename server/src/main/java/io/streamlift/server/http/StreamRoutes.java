@@ -2,7 +2,6 @@ package io.streamlift.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.streamlift.client.ClientHooks;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.NodeCalls;
 import io.streamlift.gateway.access.Caller;
@@ -110,7 +109,7 @@ record StreamRoutes(StreamliftClient client, ApiRequest request, Caller caller) 
             long leftMillis = Math.max(1, (dueNanos - System.nanoTime()) / 1_000_000);
             StreamliftClient reader =
                     client.withDeadline(Duration.ofMillis(leftMillis)).withMaxReadBytes(maxBytes);
-            return ClientHooks.readPage(reader, stream, start, count, backward);
+            return NodeCalls.readPage(reader, stream, start, count, backward);
         };
         Gathering gathering = new Gathering(request.traffic(), request.connection(), source, limit, backward);
         Turns turns = caller.quota().turns();

@@ -18,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -148,6 +149,9 @@ class CheckedPositionsTest {
                 if (stream.startsWith("whole")) {
                     try (EventCursor cursor = fresh.blocking.resume(stream, start)) {
                         assertThat(cursor.startPosition()).isEqualTo(1);
+                        // The restore has brought back the event that was deleted, and the next checkpoint must allow
+                        // for that.
+                        fresh.blocking.resume(stream, cursor.checkpoint()).close();
                     }
                 } else {
                     assertLost(fresh, stream, start);
@@ -173,6 +177,29 @@ class CheckedPositionsTest {
 
             assertLost(fresh, "s", Checkpoint.after(read.getLast()));
             fresh.blocking.resume("s", Checkpoint.after(read.getFirst())).close();
+        }
+    }
+
+    @Test
+    void anOpenTailGoesOnThoughARestoreHasBroughtBackTheEventBeforeItsStart() throws Exception {
+        Checkpoint start;
+        try (TestCluster old = new TestCluster("before-brought-back", 1)) {
+            fill(old, "s", 1, 10);
+            old.cli("backup create " + dir.resolve("backup")).succeeded();
+            old.client.retention("s").truncateBefore(1).join();
+            try (EventCursor cursor = old.blocking.subscribe("s", StreamliftClient.END)) {
+                start = cursor.checkpoint();
+            }
+        }
+        try (TestCluster fresh = new TestCluster("after-brought-back", 1)) {
+            fresh.cli("backup restore " + dir.resolve("backup")).succeeded();
+            try (EventCursor cursor = fresh.blocking.resume("s", start)) {
+                fresh.client.disconnect(Duration.ZERO);
+                fill(fresh, "s", 1, 10);
+                assertThat(cursor.poll(TestCluster.PATIENCE))
+                        .map(StoredEvent::position)
+                        .containsExactly(1L);
+            }
         }
     }
 
