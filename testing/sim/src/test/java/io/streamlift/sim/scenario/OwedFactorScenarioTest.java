@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
@@ -61,8 +62,10 @@ class OwedFactorScenarioTest {
         cluster.node("a").retire();
         cluster.createStreamOn("b").appendAndAwaitAck("event");
 
+        // A worker also looks for a mirror's note on its group, which only a standby has.
         assertThat(cluster.feedStreams())
-                .isNotEmpty()
+                .filteredOn(own -> !own.record().equals(StreamRecord.NONE))
+                .hasSize(6)
                 .allMatch(own -> own.record().factor() == 3);
         feed.requireNoDebt();
     }
