@@ -7,7 +7,7 @@ import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { parse, stringify } from "yaml";
-import { READER_TOKEN, ROOT, api, append, eventually, feedWorker, members, nodes, slowWave } from "./cluster.js";
+import { OPERATOR_TOKEN, ROOT, api, append, eventually, feedWorker, members, nodes, slowWave } from "./cluster.js";
 
 const dashboard = JSON.parse(readFileSync(`${ROOT}deploy/grafana/streamlift.json`, "utf8"));
 const charts = dashboard.panels.filter((panel) => panel.type !== "row");
@@ -25,7 +25,7 @@ function exampleForThisCluster() {
       ...job,
       scheme: "https",
       tls_config: { ca_file: process.env.NODE_EXTRA_CA_CERTS },
-      authorization: { credentials: READER_TOKEN },
+      authorization: { credentials: OPERATOR_TOKEN },
       static_configs: [{ targets: targets[job.job_name].map((url) => new URL(url).host) }],
     })),
   };

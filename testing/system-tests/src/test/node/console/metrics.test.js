@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { READER_TOKEN, ROOT, api, eventually, feedWorker, members, nodes, slowWave } from "./cluster.js";
+import { OPERATOR_TOKEN, ROOT, api, eventually, feedWorker, members, nodes, slowWave } from "./cluster.js";
 
 const EXAMPLES = `${ROOT}deploy/prometheus`;
 
@@ -16,7 +16,7 @@ function promtool(words, input) {
   assert.equal(status, 0, stdout + stderr);
 }
 
-const scrape = async (url) => (await fetch(url, { headers: { authorization: `Bearer ${READER_TOKEN}` } })).text();
+const scrape = async (url) => (await fetch(url, { headers: { authorization: `Bearer ${OPERATOR_TOKEN}` } })).text();
 const valueOf = (text, series) =>
   Number(
     text
