@@ -629,3 +629,6 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A worker handled items of partitions that it had lost](worker-handles-partitions-that-it-has-lost.md)
 - [A Java worker on a narrow link never caught up](worker-on-a-narrow-link-never-catches-up.md)
 - [A worker's token was refused after a restore or a promotion](worker-token-is-refused-in-a-later-feed.md)
+- [A checkpoint of exactly the largest size halted a node](checkpoint-at-the-size-limit-halts-a-node.md)
+- [A tail from a deleted start was told "lost" after it had resumed](deleted-start-outlives-its-epoch.md)
+- [`cluster wiped` did not name an unfinished saved copy](saved-copy-draft-is-not-named.md)
