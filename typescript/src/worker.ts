@@ -67,6 +67,7 @@ export class Worker implements FeedWorker, Purpose {
 
   #yieldedAt = 0;
   #heartbeatAt = 0;
+  #itemsInHand = 0;
 
   /** Whether this session begins no more items. */
   #isStale = false;
@@ -156,18 +157,25 @@ export class Worker implements FeedWorker, Purpose {
 
   /** After a pause, another worker may have gone beyond the items that have waited here. */
   #notePause(): void {
-    if (this.#isStale || performance.now() - this.#heartbeatAt < LONGEST_PAUSE_MILLIS) return;
+    if (performance.now() - this.#heartbeatAt < LONGEST_PAUSE_MILLIS) return;
+    // The handler may have kept the thread. It would do so at each worker that took the item over, and none would ever get past it.
+    if (this.#itemsInHand > 0) this.opening.headers = { ...this.opening.headers, "streamlift-heartbeats": "false" };
+    if (this.#isStale) return;
     this.#isStale = true;
     this.#finishSession((session) => session.endAsLost("this process has been paused"));
   }
 
   async #handle(kind: string, wire: WireItem): Promise<boolean> {
+    this.#itemsInHand++;
     try {
       await this.handler(itemOf(kind, wire));
+      this.#notePause();
       return true;
     } catch (error) {
       this.#end({ error });
       return false;
+    } finally {
+      this.#itemsInHand--;
     }
   }
 

@@ -230,12 +230,12 @@ test("a worker that reconnects names its group's incarnation, and ends if that g
 /** A node that sends a worker three items of as many streams, and then ends its next worker. */
 async function feeding() {
   const acknowledgements: string[] = [];
-  let workers = 0;
+  const heartbeats: unknown[] = [];
   const node = await fakeNode((response, body, request) => {
     if (request.url?.endsWith("/ack")) {
       acknowledgements.push(body);
       json(200, { unacknowledged: 0 })(response);
-    } else if (++workers > 1) {
+    } else if (heartbeats.push(request.headers["streamlift-heartbeats"]) > 1) {
       deleted(response);
     } else {
       const items = range(3).map((i) => `event: deleted\nid: ${i + 1}\ndata: {"stream":"${i + 1}"}\n\n`);
@@ -244,7 +244,7 @@ async function feeding() {
         .write(`event: worker\ndata: {"id":"1","incarnation":"77"}\n\n${items.join("")}`);
     }
   });
-  return { acknowledgements, client: new Streamlift({ nodes: [node] }) };
+  return { acknowledgements, heartbeats, client: new Streamlift({ nodes: [node] }) };
 }
 
 test("a worker acknowledges the items that follow a slow one", async () => {
@@ -259,6 +259,16 @@ test("a worker acknowledges the items that follow a slow one", async () => {
   worker.close();
   await worker.ended;
   assert.equal(acknowledgements.at(-1), '{"through":3}');
+});
+
+test("a worker whose handler has blocked the thread no longer lets a silence cost it its partitions", async (context) => {
+  const { heartbeats, client } = await feeding();
+  const now = performance.now.bind(performance);
+  const worker = await client.joinGroup("g", {}, () => {
+    context.mock.method(performance, "now", () => now() + 20_000);
+  });
+  await assert.rejects(worker.ended, { code: "deleted" });
+  assert.deepEqual(heartbeats, ["true", "false"]);
 });
 
 test("a worker that was paused acknowledges what it has handled, and drops the items that have waited", async (context) => {
