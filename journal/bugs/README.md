@@ -632,3 +632,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A checkpoint of exactly the largest size halted a node](checkpoint-at-the-size-limit-halts-a-node.md)
 - [A tail from a deleted start was told "lost" after it had resumed](deleted-start-outlives-its-epoch.md)
 - [`cluster wiped` did not name an unfinished saved copy](saved-copy-draft-is-not-named.md)
+- [A TypeScript handler that blocked the thread was repeated for ever](blocking-handler-is-repeated-for-ever.md)
