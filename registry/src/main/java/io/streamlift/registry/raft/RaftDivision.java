@@ -90,11 +90,12 @@ public final class RaftDivision implements AutoCloseable {
         group = RaftGroupId.valueOf(setup.group());
         transport = new Transport(carrier, setup.floor(), kept);
         machine.requireVotes(transport::hasVoteIn);
+        machine.setAdmitted(setup.isAdmitted());
         boolean founder = founders.stream().anyMatch(peer -> peer.id().equals(setup.id()));
         Path current = RaftSetup.currentDirectory(setup.directory(), setup.group());
         OpenSegments.makeDurable(current);
         VoteFile.repair(current);
-        VotersFile.repair(current);
+        VotersFile.repair(current, setup.isAdmitted());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(setup.id()))
                 .setGroup(RaftGroup.valueOf(group, founder ? toRatis(founders) : List.of()))

@@ -11,6 +11,7 @@ import java.util.UUID;
  * @param id under an id that its log does not name, it holds no election and only listens
  * @param founders the members to assume if the log names none
  * @param slowness what to multiply the election timeouts by
+ * @param isAdmitted whether the member takes part. Until it does, sound files stay as an earlier release left them
  */
 public record RaftSetup(
         Path directory,
@@ -19,7 +20,8 @@ public record RaftSetup(
         List<Peer> founders,
         VoteWatermark floor,
         long snapshotEntries,
-        int slowness) {
+        int slowness,
+        boolean isAdmitted) {
     /** Where Ratis keeps its log and snapshots. */
     static Path logDirectory(Path directory) {
         return directory.resolve("raft");

@@ -84,6 +84,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile LongPredicate hasVoteIn = _ -> false;
     private volatile RaftServer.@Nullable Division division;
     private volatile @Nullable VotersFile voters;
+    private volatile boolean isAdmitted;
     private volatile @Nullable AwaitToRun cacheEvictor;
 
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
@@ -225,14 +226,16 @@ final class RatisStateMachine extends BaseStateMachine {
         Path current = storage.getStorageDir().getCurrentDir().toPath();
         RaftServer.Division own = server.getDivision(group);
         division = own;
-        RatisInternals.setMetadataFile(
-                storage,
-                new VoteFile(
-                        current,
-                        storage.getMetadataFile().getMetadata(),
-                        () -> Logs.end(own).term(),
-                        onFailure));
-        voters = new VotersFile(current);
+        VoteFile vote = new VoteFile(
+                current,
+                storage.getMetadataFile().getMetadata(),
+                () -> Logs.end(own).term(),
+                onFailure);
+        if (isAdmitted) {
+            vote.reserveRoom();
+        }
+        RatisInternals.setMetadataFile(storage, vote);
+        voters = new VotersFile(current, isAdmitted);
         snapshots.init(storage);
         load();
     }
@@ -313,6 +316,11 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Must come before Ratis starts. The test says whether another member has voted for this one in a term. */
     void requireVotes(LongPredicate test) {
         hasVoteIn = test;
+    }
+
+    /** Must come before Ratis starts. See {@link RaftSetup#isAdmitted}. */
+    void setAdmitted(boolean admitted) {
+        isAdmitted = admitted;
     }
 
     /**

@@ -29,17 +29,19 @@ final class VoteFile implements RaftStorageMetadataFile {
     private final BiConsumer<String, Throwable> onFailure;
     private RaftStorageMetadata stored;
 
-    /** Gives the file the size at which no election needs free space. */
     VoteFile(
             Path current,
             RaftStorageMetadata stored,
             LongSupplier lastLoggedTerm,
-            BiConsumer<String, Throwable> onFailure)
-            throws IOException {
+            BiConsumer<String, Throwable> onFailure) {
         path = current.resolve(NAME);
         this.stored = stored;
         this.lastLoggedTerm = lastLoggedTerm;
         this.onFailure = onFailure;
+    }
+
+    /** Gives the file the size at which no election needs free space. */
+    synchronized void reserveRoom() throws IOException {
         DurableFiles.replace(path, encode(stored));
     }
 

@@ -29,20 +29,22 @@ public final class VotersFile {
     private static final String COPY = NAME + ".copy";
 
     private final Path current;
+    private final List<String> names;
 
-    VotersFile(Path current) {
+    VotersFile(Path current, boolean makesCopy) {
         this.current = current;
+        names = makesCopy || Files.exists(current.resolve(COPY)) ? List.of(NAME, COPY) : List.of(NAME);
     }
 
-    /** Must come before Ratis starts. Afterwards the file is sound or absent, and the copy has the same voters. */
-    static void repair(Path current) throws IOException {
+    /** Must come before Ratis starts. Afterwards the file is sound or absent, and any copy has the same voters. */
+    static void repair(Path current, boolean makesCopy) throws IOException {
         Path path = current.resolve(NAME);
         if (Files.notExists(path)) {
             return;
         }
         Optional<LogEntryProto> last = readFileOrCopy(current);
         if (last.isPresent()) {
-            new VotersFile(current).confirm(last.get());
+            new VotersFile(current, makesCopy).confirm(last.get());
         } else {
             LOG.warn("{} names no voters, as after a full disk, so this member takes them from its log", path);
             Files.delete(path);
@@ -75,7 +77,7 @@ public final class VotersFile {
 
     /** Returns once the file and its copy name that entry's voters. Most elections change no voter, and so cost no write here. */
     synchronized void confirm(LogEntryProto entry) throws IOException {
-        for (String name : List.of(NAME, COPY)) {
+        for (String name : names) {
             Optional<RaftConfigurationProto> named =
                     read(current.resolve(name)).map(LogEntryProto::getConfigurationEntry);
             if (!named.equals(Optional.of(entry.getConfigurationEntry()))) {

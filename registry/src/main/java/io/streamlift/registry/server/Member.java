@@ -258,7 +258,8 @@ final class Member implements AutoCloseable {
                             membership.founders(),
                             floor,
                             settings.snapshotEntries(),
-                            slowness),
+                            slowness,
+                            admitted),
                     raftConnections,
                     kept,
                     onFailure);

@@ -47,7 +47,7 @@ class DamagedSnapshotsTest {
     private ReplicatedRegistry start(String name, String id, long snapshotEntries, RaftSender carrier)
             throws IOException {
         RaftSetup setup =
-                new RaftSetup(root.resolve(name), GROUP, id, List.of(A), VoteWatermark.NONE, snapshotEntries, 1);
+                new RaftSetup(root.resolve(name), GROUP, id, List.of(A), VoteWatermark.NONE, snapshotEntries, 1, true);
         return new ReplicatedRegistry(setup, carrier, (_, cause) -> failures.add(cause));
     }
 

@@ -48,7 +48,7 @@ class LostAnswersTest {
 
     private ReplicatedRegistry start(String name) throws IOException {
         RaftSetup setup = new RaftSetup(
-                root.resolve(name), new UUID(1, 1), name + "@1", FOUNDERS, VoteWatermark.NONE, 1_000_000, 1);
+                root.resolve(name), new UUID(1, 1), name + "@1", FOUNDERS, VoteWatermark.NONE, 1_000_000, 1, true);
         ReplicatedRegistry member = new ReplicatedRegistry(setup, this::carry, (_, cause) -> failures.add(cause));
         running.put(name, member);
         return member;

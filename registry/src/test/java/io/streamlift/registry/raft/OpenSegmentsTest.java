@@ -54,8 +54,8 @@ class OpenSegmentsTest {
     }
 
     private void leadAndStop() throws Exception {
-        RaftSetup setup =
-                new RaftSetup(root.resolve("a"), new UUID(1, 1), ONLY.id(), List.of(ONLY), VoteWatermark.NONE, 1000, 1);
+        RaftSetup setup = new RaftSetup(
+                root.resolve("a"), new UUID(1, 1), ONLY.id(), List.of(ONLY), VoteWatermark.NONE, 1000, 1, true);
         try (ReplicatedRegistry member = new ReplicatedRegistry(
                 setup, (_, _) -> CompletableFuture.failedFuture(new IOException("alone")), (_, _) -> {})) {
             while (!member.raft().isLeader()) {

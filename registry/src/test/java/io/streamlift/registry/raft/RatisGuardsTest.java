@@ -159,7 +159,7 @@ class RatisGuardsTest {
 
     private ReplicatedRegistry start(List<Peer> founders) throws IOException {
         return new ReplicatedRegistry(
-                new RaftSetup(root, new UUID(1, 1), OWN.id(), founders, VoteWatermark.NONE, 1_000_000, 1),
+                new RaftSetup(root, new UUID(1, 1), OWN.id(), founders, VoteWatermark.NONE, 1_000_000, 1, true),
                 (_, _) -> CompletableFuture.failedFuture(new IOException("nobody listens")),
                 kept,
                 (what, _) -> failures.add(what));

@@ -65,7 +65,8 @@ class ReplicatedRegistryTest {
 
     private ReplicatedRegistry start(int index, VoteWatermark floor) throws IOException {
         Peer peer = PEERS.get(index);
-        RaftSetup setup = new RaftSetup(root.resolve(peer.name()), GROUP, peer.id(), PEERS, floor, SNAPSHOT_ENTRIES, 1);
+        RaftSetup setup =
+                new RaftSetup(root.resolve(peer.name()), GROUP, peer.id(), PEERS, floor, SNAPSHOT_ENTRIES, 1, true);
         ReplicatedRegistry member =
                 new ReplicatedRegistry(setup, (to, message) -> carry(peer.address(), to, message), (_, _) -> {});
         byAddress.put(peer.address(), member);

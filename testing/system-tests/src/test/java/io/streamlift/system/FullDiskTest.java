@@ -11,13 +11,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A server starts again and again, and each time its disk fills at the first write to another kind of file, until no kind is left. Once it
  * has room it must start on what that has left, with all that it had.
  */
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
 class FullDiskTest {
     private interface Step {
         void run() throws Exception;

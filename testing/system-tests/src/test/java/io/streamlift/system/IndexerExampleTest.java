@@ -106,7 +106,7 @@ class IndexerExampleTest {
             assertThat(survivor.isAlive()).as(read(dir.resolve("survivor"))).isTrue();
             assertThat(cluster.blocking.list("$feed/").map(StreamPage.Entry::name))
                     .as("the feed's own streams, which no erasure reaches")
-                    .hasSize(9)
+                    .hasSize(10)
                     .allSatisfy(own -> assertThat(cluster.blocking.read(own, 0, 10_000))
                             .noneMatch(event -> new String(event.event().data(), UTF_8).contains("secret")));
         }
