@@ -633,3 +633,4 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A tail from a deleted start was told "lost" after it had resumed](deleted-start-outlives-its-epoch.md)
 - [`cluster wiped` did not name an unfinished saved copy](saved-copy-draft-is-not-named.md)
 - [A TypeScript handler that blocked the thread was repeated for ever](blocking-handler-is-repeated-for-ever.md)
+- [A lone member rewrote files of the first release](lone-member-rewrites-the-first-releases-files.md)

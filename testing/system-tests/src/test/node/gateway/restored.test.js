@@ -22,8 +22,8 @@ test("a watcher who had more than the backup is told so, also once the channel h
   for (const text of ["one", "two", "three"]) await http(gateway, "/channels/a/messages", { user: "ada", text });
   assert.equal(await resume("a", "2"), 410);
 
-  const [, epoch] = (await resume("a", "0")).match(/^0(@\d+)$/);
-  assert.equal(await resume("a", `2${epoch}`), `2${epoch}`);
+  const [, epoch] = (await resume("a", "0")).match(/^0(@\d+)~.+$/);
+  assert.match(await resume("a", `2${epoch}`), new RegExp(`^2${epoch}~.+$`));
 });
 
 test("a watcher is given ids that name their messages, and one that names another message is refused", async () => {
