@@ -6,6 +6,6 @@ Found by the project's own `ReleasedDataTest`. No release had it.
 
 **The cause.** The guards against a full disk pad the vote to a sector and keep a copy of the voters. They did so whenever Ratis started, also for a member that only listens.
 
-**The fix.** Both wait until the member is admitted, which is also when it raises its directory's format. A file that a full disk has emptied is still repaired at any start.
+**The fix.** Both wait until the member is admitted, at its start or while it runs. A review by a model found that the first fix missed the second case, and `FullDiskTest` now requires both files of a member that joins. A file that a full disk has emptied is still repaired at any start.
 
 **Test.** `ReleasedDataTest.aStoppedClusterOfTheFirstReleaseIsUntouchedByLoneProcessesAndThenOpensWhole`.

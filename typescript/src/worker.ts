@@ -157,11 +157,10 @@ export class Worker implements FeedWorker, Purpose {
 
   /** After a pause, another worker may have gone beyond the items that have waited here. */
   #notePause(): void {
-    if (performance.now() - this.#heartbeatAt < LONGEST_PAUSE_MILLIS) return;
+    if (this.#isStale || performance.now() - this.#heartbeatAt < LONGEST_PAUSE_MILLIS) return;
+    this.#isStale = true;
     // The handler may have kept the thread. It would do so at each worker that took the item over, and none would ever get past it.
     if (this.#itemsInHand > 0) this.opening.headers = { ...this.opening.headers, "streamlift-heartbeats": "false" };
-    if (this.#isStale) return;
-    this.#isStale = true;
     this.#finishSession((session) => session.endAsLost("this process has been paused"));
   }
 

@@ -131,6 +131,11 @@ public final class RaftDivision implements AutoCloseable {
         return inbox.receive(message);
     }
 
+    /** Must come before a member that was started to listen takes part. */
+    public void guardFiles() throws IOException {
+        machine.guardFiles();
+    }
+
     /** Tells it what the member knew to be committed before this start, which Ratis has forgotten. */
     public void setCommittedBefore(RegistryMark mark) {
         committedBefore = mark;

@@ -84,6 +84,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile LongPredicate hasVoteIn = _ -> false;
     private volatile RaftServer.@Nullable Division division;
     private volatile @Nullable VotersFile voters;
+    private volatile @Nullable VoteFile voteFile;
     private volatile boolean isAdmitted;
     private volatile @Nullable AwaitToRun cacheEvictor;
 
@@ -235,6 +236,7 @@ final class RatisStateMachine extends BaseStateMachine {
             vote.reserveRoom();
         }
         RatisInternals.setMetadataFile(storage, vote);
+        voteFile = vote;
         voters = new VotersFile(current, isAdmitted);
         snapshots.init(storage);
         load();
@@ -321,6 +323,12 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Must come before Ratis starts. See {@link RaftSetup#isAdmitted}. */
     void setAdmitted(boolean admitted) {
         isAdmitted = admitted;
+    }
+
+    /** For a member that is admitted while Ratis runs. The change of voters that takes it in then makes their copy. */
+    void guardFiles() throws IOException {
+        requireNonNull(voteFile).reserveRoom();
+        requireNonNull(voters).keepCopy();
     }
 
     /**

@@ -29,7 +29,7 @@ public final class VotersFile {
     private static final String COPY = NAME + ".copy";
 
     private final Path current;
-    private final List<String> names;
+    private List<String> names;
 
     VotersFile(Path current, boolean makesCopy) {
         this.current = current;
@@ -73,6 +73,10 @@ public final class VotersFile {
                         .map(entry -> RaftDivision.fromRatis(
                                 LogProtoUtils.toRaftConfiguration(entry).getCurrentPeers()))
                         .orElse(List.of())));
+    }
+
+    synchronized void keepCopy() {
+        names = List.of(NAME, COPY);
     }
 
     /** Returns once the file and its copy name that entry's voters. Most elections change no voter, and so cost no write here. */

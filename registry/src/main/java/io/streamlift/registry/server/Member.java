@@ -222,6 +222,7 @@ final class Member implements AutoCloseable {
     /** Takes on the new id of a member that stands by, and lets the leader reach it. Ratis would give it a vote a little before it has that leader's log. */
     void admit(LogEnd leadersLog) throws IOException {
         Run current = requireNonNull(run);
+        current.raft().guardFiles();
         current.raft().setFloor(new VoteWatermark(0, leadersLog));
         Membership old = requireNonNull(directory.membership());
         keepFloor(old.group(), current.peer(), current.raft().floor(), process);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
  * A server starts again and again, and each time its disk fills at the first write to another kind of file, until no kind is left. Once it
  * has room it must start on what that has left, with all that it had.
  */
-@Timeout(value = 15, unit = TimeUnit.MINUTES)
 class FullDiskTest {
     private interface Step {
         void run() throws Exception;
@@ -41,10 +40,18 @@ class FullDiskTest {
         assertThat(victims).contains(".raft-meta.draft", ".member.properties.draft");
     }
 
+    /** It restarts a member twice for each of some twenty kinds of file. Each step has the usual patience. */
     @Test
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
     void aMemberThatJoinsOnAnEmptyDirectory() throws Exception {
         sweepMember(true);
-        assertThat(victims).contains("raft-meta.tmp", "raft-meta.conf.tmp", ".member.properties.draft");
+        assertThat(victims)
+                .contains(
+                        "raft-meta.tmp",
+                        "raft-meta.conf.tmp",
+                        ".member.properties.draft",
+                        ".raft-meta.draft",
+                        ".raft-meta.conf.copy.draft");
     }
 
     @Test

@@ -295,11 +295,14 @@ class ImportTest {
                         new NewStream(STREAM, 1, Retention.EVERYTHING, ForcedRecovery.NONE.thenRestored(9, 0, gone)))));
         cluster.node("a").skewClock(Duration.ofMinutes(minutes));
 
-        // The client tries until its deadline, which must come before the simulator's.
-        assertThat(cluster.client()
-                        .callUnchecked((core, to) -> core.append(STREAM, Request.ANY_POSITION, retry, 30_000, to)))
-                .isInstanceOf(Response.Failure.class);
-        cluster.runFor(Duration.ofMinutes(4));
+        // The refusal may come only at the call's deadline, which is as long as the simulator waits for an answer.
+        List<Response> answers = new ArrayList<>();
+        cluster.client().callUnchecked((core, to) -> {
+            core.append(STREAM, Request.ANY_POSITION, retry, TIMEOUT_MILLIS, answers::add);
+            core.fetchView(TIMEOUT_MILLIS, to);
+        });
+        cluster.runFor(Duration.ofMinutes(5));
+        assertThat(answers).singleElement().isInstanceOf(Response.Failure.class);
         assertThat(appendAnywhere(cluster, retry)).isInstanceOf(Response.Appended.class);
     }
 
