@@ -33,7 +33,7 @@ public final class VotersFile {
 
     VotersFile(Path current, boolean makesCopy) {
         this.current = current;
-        names = makesCopy || Files.exists(current.resolve(COPY)) ? List.of(NAME, COPY) : List.of(NAME);
+        names = makesCopy || !Files.notExists(current.resolve(COPY)) ? List.of(NAME, COPY) : List.of(NAME);
     }
 
     /** Must come before Ratis starts. Afterwards the file is sound or absent, and any copy has the same voters. */
