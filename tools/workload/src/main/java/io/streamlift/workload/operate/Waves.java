@@ -150,6 +150,13 @@ final class Waves {
         return from != null && stage.population().indexOf(from) >= 0;
     }
 
+    /** Of a wave whose parts have all ended, and not all as done. */
+    static String whyUnfinished(List<WaveStatus> parts) {
+        return parts.stream().anyMatch(part -> part.state() == WaveStatus.State.CANCELLED)
+                ? "someone cancelled it"
+                : "a later wave took over some of its streams";
+    }
+
     private void watch(WaveRun run, List<Long> ids) {
         while (true) {
             List<WaveStatus> parts = ids.stream().map(desk::waveStatus).toList();
@@ -158,7 +165,7 @@ final class Waves {
                 break;
             }
             if (parts.stream().allMatch(WaveStatus::hasEnded)) {
-                throw new IllegalStateException("someone cancelled it");
+                throw new IllegalStateException(whyUnfinished(parts));
             }
             pause();
         }
