@@ -42,6 +42,13 @@ void main(String[] nodes) throws Exception {
         expect(rounds - 2, client.retention("chat/1").limit(3_600_000, 2).join().firstPosition());
         expect(true, client.retention("chat/2").delete().join().isEmpty());
         expect(true, client.retention("chat/3").deleteForGood().join().retention().deleted());
+
+        // The record now has two positions, and this client reads one.
+        client.retention("chat/4").limit(1, 0).join();
+        Thread.sleep(100);
+        expect(0L, client.retention("chat/4").limit(0, 0).join().retention().firstPosition());
+        expect(rounds, client.retention("chat/4").get().join().firstPosition());
+        expect(3, client.blocking().describe("chat/4").nodes().size());
         IO.println("done");
     }
 }

@@ -10,6 +10,7 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
@@ -108,6 +109,7 @@ public final class Import {
 
     private final StreamliftClient client;
     private final int factor;
+    private final int clusterVersion;
     private final Progress progress;
     private final Pacer pacer;
     private final Map<StreamName, Pending> streams = new HashMap<>();
@@ -120,6 +122,7 @@ public final class Import {
         this.factor = factor;
         this.progress = progress;
         this.pacer = pacer;
+        clusterVersion = await(client.admin().versions()).cluster();
     }
 
     /**
@@ -191,13 +194,18 @@ public final class Import {
     private void create(List<Pending> fresh) {
         Set<StreamName> existing = await(client.admin()
                 .createStreams(fresh.stream()
-                        .map(pending ->
-                                new NewStream(pending.stream, factor, Retention.EVERYTHING.from(pending.firstUnsent())))
+                        .map(pending -> new NewStream(pending.stream, factor, beginningAt(pending.firstUnsent())))
                         .toList()));
         for (Pending pending : fresh) {
             pending.created = true;
             pending.existed = existing.contains(pending.stream);
         }
+    }
+
+    /** A file does not say why a stream's earlier events are missing, so they do not count as truncated. */
+    private Retention beginningAt(long position) {
+        Retention kept = Retention.EVERYTHING.hidingBelow(position);
+        return clusterVersion >= ClusterVersion.FIFTH ? kept : kept.withOnePosition();
     }
 
     private void send(Pending pending) {

@@ -283,7 +283,9 @@ public final class Restore {
             }
             int factor = options.factor == 0 ? saved.factor() : options.factor;
             return Optional.of(new Target(
-                    saved, new NewStream(StreamName.of(name), factor, StreamRestore.retentionFor(saved), recovery)));
+                    saved,
+                    new NewStream(
+                            StreamName.of(name), factor, StreamRestore.retentionFor(saved, clusterVersion), recovery)));
         } catch (IllegalArgumentException | BackupException e) {
             progress.streamFailed(name, e.getMessage());
             return Optional.empty();

@@ -4,6 +4,7 @@ import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.SavedStream;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
@@ -58,11 +59,13 @@ final class StreamRestore {
     }
 
     /** The retention to create the stream with. It leaves room for an {@link EventBlock#expiredStandIn}. */
-    static Retention retentionFor(SavedStream saved) {
+    static Retention retentionFor(SavedStream saved, int clusterVersion) {
         Retention kept = saved.retention();
-        return saved.hasOnlyExpired()
-                ? new Retention(kept.firstPosition() - 1, kept.maxAgeMillis(), kept.maxCount(), false)
+        Retention wanted = saved.hasOnlyExpired()
+                ? new Retention(
+                        kept.firstPosition() - 1, kept.maxAgeMillis(), kept.maxCount(), false, kept.truncatedBelow())
                 : kept;
+        return clusterVersion >= ClusterVersion.FIFTH ? wanted : wanted.withOnePosition();
     }
 
     /** Returns the ids of gone events that the record has no room for. */
@@ -125,7 +128,7 @@ final class StreamRestore {
         require(!saved.retention().deleted(), "though the backup has it as deleted for good");
         require(retention.hasLimitsOf(saved.retention()), "with another retention");
         require(
-                retention.firstPosition() <= first,
+                retention.truncatedBelow() <= first && retention.firstPosition() <= saved.firstPosition(),
                 "and its events below position " + retention.firstPosition() + " have been deleted");
         // A count hides more once the stream has all its events.
         long shownFrom = Math.max(state.firstPosition(), retention.firstKept(saved.nextPosition()));
@@ -155,7 +158,7 @@ final class StreamRestore {
         require(record.factor() >= wanted.factor(), "at factor " + record.factor() + " instead of " + wanted.factor());
     }
 
-    /** It comes before any event is stored, since a set of metadata records all that has expired as deleted. */
+    /** It comes before any event is stored, since a set of metadata records all that has expired as gone. */
     private void settleMetadata() {
         if (metadataSettled) {
             return;

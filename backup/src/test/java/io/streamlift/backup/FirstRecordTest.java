@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.backup.StreamRestore.Origin;
 import io.streamlift.backup.format.SavedStream;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
@@ -25,7 +26,8 @@ class FirstRecordTest {
 
         ForcedRecovery recovery = new FirstRecord(saved, 3, origin).recovery(GoneIds.NONE, 1_000);
 
-        assertThat(recovery.modeAt(StreamRestore.retentionFor(saved).firstPosition()))
+        assertThat(recovery.modeAt(StreamRestore.retentionFor(saved, ClusterVersion.CURRENT)
+                        .firstPosition()))
                 .isEqualTo(new StreamMode.Restoring(3));
         assertThat(recovery.isUnfinishedAt(3)).isFalse();
     }

@@ -35,7 +35,7 @@ record NoStreamAppend(
      */
     private CompletableFuture<Outcome> recreate(Kept kept, boolean placeIsGone) {
         boolean exists = Streams.exists(kept);
-        long at = exists ? kept.retention().firstPosition() : kept.nextPosition();
+        long at = exists ? kept.retention().truncatedBelow() : kept.nextPosition();
         return appendAt.apply(at).thenApply(result -> {
             if (exists && placeIsGone && result instanceof AppendResult.WrongPosition) {
                 throw Problem.unknown(Response.Failure.PLACE_IS_GONE);

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * One stream in a generation's index.
  *
  * @param retention its first position is that of the first event that was kept, by every rule. The first extent may begin below it
- * @param deletedBelow the first position that no deletion or truncation had taken. Events above it may have expired
  * @param recovery its last forced recovery, which may have given positions to other events
  * @param extents in order and with no gap, in this generation or earlier ones
  * @param problem why the stream could not be brought up to date in this generation, or empty
@@ -26,7 +25,6 @@ public record SavedStream(
         StreamName name,
         int factor,
         Retention retention,
-        long deletedBelow,
         ForcedRecovery recovery,
         List<Extent> extents,
         List<Birth> births,
@@ -37,67 +35,36 @@ public record SavedStream(
     public static SavedStream of(StreamName name, int factor, StreamRecord record) {
         Retention retention = record.retention();
         return new SavedStream(
-                name,
-                factor,
-                retention,
-                retention.firstPosition(),
-                record.recovery(),
-                List.of(),
-                List.of(),
-                null,
-                "",
-                GoneIds.NONE);
+                name, factor, retention, record.recovery(), List.of(), List.of(), null, "", GoneIds.NONE);
     }
 
     /** The same, with nothing kept below that position, and with those of the extents that hold the rest. */
     public SavedStream withEvents(long first, List<Extent> from, List<Birth> theirBirths) {
-        Retention kept = retention.from(first);
+        Retention kept = retention.hidingBelow(first);
         List<Extent> needed = from.stream()
                 .filter(extent -> !kept.deleted() && extent.endPosition() > kept.firstPosition())
                 .toList();
-        return new SavedStream(
-                name, factor, kept, deletedBelow, recovery, needed, theirBirths, metadata, problem, goneIds);
+        return new SavedStream(name, factor, kept, recovery, needed, theirBirths, metadata, problem, goneIds);
     }
 
     /** The same, with what another entry has of the stream's history. This one's deletions and limits still count. */
     public SavedStream withHistoryOf(SavedStream other) {
-        return new SavedStream(
-                        name,
-                        factor,
-                        retention,
-                        deletedBelow,
-                        other.recovery,
-                        extents,
-                        births,
-                        metadata,
-                        problem,
-                        goneIds)
+        return new SavedStream(name, factor, retention, other.recovery, extents, births, metadata, problem, goneIds)
                 .withEvents(other.firstPosition(), other.extents, other.births)
                 .withMetadata(metadata != null ? metadata : other.metadata);
     }
 
     public SavedStream withMetadata(@Nullable StreamMetadata set) {
         return new SavedStream(
-                name,
-                factor,
-                retention,
-                deletedBelow,
-                recovery,
-                extents,
-                births,
-                retention.deleted() ? null : set,
-                problem,
-                goneIds);
+                name, factor, retention, recovery, extents, births, retention.deleted() ? null : set, problem, goneIds);
     }
 
     public SavedStream withProblem(String reason) {
-        return new SavedStream(
-                name, factor, retention, deletedBelow, recovery, extents, births, metadata, reason, goneIds);
+        return new SavedStream(name, factor, retention, recovery, extents, births, metadata, reason, goneIds);
     }
 
     public SavedStream withGoneIds(GoneIds ids) {
-        return new SavedStream(
-                name, factor, retention, deletedBelow, recovery, extents, births, metadata, problem, ids);
+        return new SavedStream(name, factor, retention, recovery, extents, births, metadata, problem, ids);
     }
 
     /** The same, without the error of the clock that its run went by. A stream that could not be read has an earlier run's births. */
@@ -119,8 +86,7 @@ public record SavedStream(
             when end == ForcedRecovery.STANDBY_CUT -> recovery.withCuts(recovery.cut(), nextPosition());
             case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Restoring _ -> recovery;
         };
-        return new SavedStream(
-                name, factor, retention, deletedBelow, opened, extents, births, metadata, problem, goneIds);
+        return new SavedStream(name, factor, retention, opened, extents, births, metadata, problem, goneIds);
     }
 
     public long firstPosition() {
@@ -138,7 +104,7 @@ public record SavedStream(
     /** Whether it has no events only because they have expired. Such a stream still exists, to a writer that asks. */
     public boolean hasOnlyExpired() {
         return extents.isEmpty()
-                && deletedBelow < firstPosition()
+                && retention.hasTwoPositions()
                 && retention.maxAgeMillis() != Retention.UNLIMITED
                 && !retention.deleted();
     }
@@ -177,7 +143,6 @@ public record SavedStream(
                     entry.name,
                     entry.factor,
                     entry.retention,
-                    entry.deletedBelow,
                     entry.recovery.epoch() == 0 ? ForcedRecovery.NONE : ForcedRecovery.read(in),
                     entry.extents,
                     in.list(Birth::read),
@@ -203,8 +168,7 @@ public record SavedStream(
         return new SavedStream(
                 StreamName.read(in),
                 in.varint(),
-                Retention.read(in),
-                in.varlong(),
+                readRetention(in),
                 new ForcedRecovery(in.varint(), 0),
                 in.list(Extent::read),
                 List.of(),
@@ -213,11 +177,17 @@ public record SavedStream(
                 GoneIds.UNKNOWN);
     }
 
+    /** An entry had the second position before a record did, and keeps it in its own place. */
+    private static Retention readRetention(WireReader in) {
+        Retention kept = Retention.read(in);
+        return new Retention(kept.firstPosition(), kept.maxAgeMillis(), kept.maxCount(), kept.deleted(), in.varlong());
+    }
+
     private void write(WireWriter out) {
         name.write(out);
         out.varint(factor);
-        retention.write(out);
-        out.varint(deletedBelow);
+        retention.withOnePosition().write(out);
+        out.varint(retention.truncatedBelow());
         out.varint(recovery.epoch());
         out.list(extents, Extent::write);
         out.bool(metadata != null);

@@ -31,10 +31,12 @@ final class RetentionCopy {
         return hasOwnMetadata;
     }
 
-    /** Whether the stream has those limits, and nothing below that position. */
+    /** Whether the stream has those limits and nothing below that position, and has been truncated as far as that allows. */
     boolean keeps(long firstPosition, Retention limits) {
         Retention own = pair.copy.retention();
-        return own.hasLimitsOf(limits) && own.firstPosition() >= firstPosition;
+        return own.hasLimitsOf(limits)
+                && own.firstPosition() >= firstPosition
+                && own.truncatedBelow() >= truncationOf(firstPosition, limits);
     }
 
     CompletableFuture<Boolean> retain(long firstPosition, Retention limits) {
@@ -45,7 +47,13 @@ final class RetentionCopy {
         // A change of limits gives the metadata a revision of the standby's own.
         wantsMetadata |= changesLimits;
         var changed = changesLimits ? new RetentionChange.Limits(limits.maxAgeMillis(), limits.maxCount()) : null;
-        return pair.copy.change(pair.standby(), new RetentionChange(firstPosition, changed, false));
+        long before = pair.context.watch().hasFifthVersion() ? truncationOf(firstPosition, limits) : firstPosition;
+        return pair.copy.change(pair.standby(), new RetentionChange(before, changed, false).hidingBelow(firstPosition));
+    }
+
+    /** Of the events below that position, only those that the source has truncated count as truncated. */
+    private static long truncationOf(long firstPosition, Retention source) {
+        return Math.min(firstPosition, source.truncatedBelow());
     }
 
     CompletableFuture<Boolean> copyMetadata() {

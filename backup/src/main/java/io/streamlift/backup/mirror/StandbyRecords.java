@@ -66,6 +66,7 @@ final class StandbyRecords {
                 && !(StandbyNote.of(own) instanceof StandbyNote.Lost)
                 && remembers(own, source, own.goneIds())
                 && held.hasLimitsOf(wanted)
+                && held.truncatedBelow() >= wanted.truncatedBelow()
                 && (wanted.hasLimitsOf(Retention.EVERYTHING)
                         ? held.firstPosition() == wanted.firstPosition()
                         : held.firstPosition() >= wanted.firstPosition());

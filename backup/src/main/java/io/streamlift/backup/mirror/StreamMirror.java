@@ -169,7 +169,8 @@ final class StreamMirror {
         ForcedRecovery recovery =
                 StandbyRecords.recoveryFor(record, record.recovery().epoch() + context.firstEpoch(), goneIdsOf(state));
         int factor = context.factorFor(Math.max(record.factor(), record.next().size()));
-        Retention from = kept.from(state.firstPosition() - (hasOnlyExpired ? 1 : 0));
+        Retention left = kept.hidingBelow(state.firstPosition() - (hasOnlyExpired ? 1 : 0));
+        Retention from = context.watch().hasFifthVersion() ? left : left.withOnePosition();
         // Every set of metadata makes an epoch.
         if (record.epoch() > 1 && !from.keepsEverything()) {
             retention.doubtMetadata();
@@ -271,14 +272,13 @@ final class StreamMirror {
             });
         }
         boolean hides = step.leavesGap() && !StandbyRecords.hidesStandIns(wanted);
-        Retention limits =
-                hides ? new Retention(0, StandbyRecords.HIDING_AGE_MILLIS, wanted.maxCount(), false) : wanted;
+        Retention limits = hides ? wanted.withLimits(StandbyRecords.HIDING_AGE_MILLIS, wanted.maxCount()) : wanted;
         boolean empties = copy.last() != null && (step.leavesGap() || (dropsOld && !step.restarts()));
         long first = empties ? copy.end() : step.restarts() ? 0 : truncationFor(state);
         if (!retention.keeps(first, limits)) {
             return then(retention.retain(first, limits), () -> follow(page, state, dropsOld && !empties));
         }
-        // Any later change of the record would count the events that have expired as deleted.
+        // Any later change of the record would record the events that have expired as gone.
         return then(
                 hides ? completedFuture(true) : retention.copyMetadata(),
                 () -> standInsFor(step, state)
@@ -349,7 +349,7 @@ final class StreamMirror {
         });
     }
 
-    /** The source's truncation, or 0 if that would empty the standby's stream while the source's has events. It then comes with those. */
+    /** The source's first position, or 0 if that would empty the standby's stream while the source's has events. It then comes with those. */
     private long truncationFor(Response.Surveyed state) {
         long first = state.record().retention().firstPosition();
         boolean isEmpty = state.firstPosition() == state.nextPosition();

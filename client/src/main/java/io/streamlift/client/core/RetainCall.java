@@ -243,10 +243,9 @@ final class RetainCall extends StreamCall {
         return false;
     }
 
-    /** What the old count has taken stays gone. The leader adds what the old age has, if it can trust its clock. */
+    /** The leader adds what the old limits have taken. */
     private Retention wanted(Response.Retained standing) {
-        Retention old = standing.record().retention();
-        return change.applyTo(old.from(old.firstKept(standing.nextPosition())));
+        return change.applyTo(standing.record().retention());
     }
 
     /** A proposal creates a stream that does not exist, at epoch 1. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param onlyInEpoch unless it is {@link #ANY_EPOCH}, the change is made only to the record of this epoch. An answer that is not
  *     {@code made} then shows the record that it met instead
  * @param metadata the stream's new metadata, or null to leave it
+ * @param hiddenBelow the events below it go too, but not as truncated ones. This needs the fifth cluster version
  */
 public record RetentionChange(
         long before,
@@ -21,26 +22,32 @@ public record RetentionChange(
         boolean forGood,
         boolean onlyAsks,
         int onlyInEpoch,
-        @Nullable StreamMetadata metadata) {
+        @Nullable StreamMetadata metadata,
+        long hiddenBelow) {
     public static final int ANY_EPOCH = 0;
 
     /** Changes nothing, and so only asks. */
-    public static final RetentionChange NONE = new RetentionChange(0, null, false, true, ANY_EPOCH, null);
+    public static final RetentionChange NONE = new RetentionChange(0, null, false, true, ANY_EPOCH, null, 0);
 
     public RetentionChange(long before, @Nullable Limits limits, boolean forGood) {
-        this(before, limits, forGood, false, ANY_EPOCH, null);
+        this(before, limits, forGood, false, ANY_EPOCH, null, 0);
     }
 
     public RetentionChange onlyIn(int epoch) {
-        return new RetentionChange(before, limits, forGood, onlyAsks, epoch, metadata);
+        return new RetentionChange(before, limits, forGood, onlyAsks, epoch, metadata, hiddenBelow);
     }
 
     public RetentionChange with(StreamMetadata newMetadata) {
-        return new RetentionChange(before, limits, forGood, onlyAsks, onlyInEpoch, newMetadata);
+        return new RetentionChange(before, limits, forGood, onlyAsks, onlyInEpoch, newMetadata, hiddenBelow);
+    }
+
+    /** For a mirror, which passes on what has expired at its source. */
+    public RetentionChange hidingBelow(long position) {
+        return new RetentionChange(before, limits, forGood, onlyAsks, onlyInEpoch, metadata, position);
     }
 
     RetentionChange truncatingBefore(long position) {
-        return new RetentionChange(position, limits, forGood, onlyAsks, onlyInEpoch, metadata);
+        return new RetentionChange(position, limits, forGood, onlyAsks, onlyInEpoch, metadata, hiddenBelow);
     }
 
     /** Whether it succeeds only if no other change has come between its epoch and it. */
@@ -56,10 +63,12 @@ public record RetentionChange(
     }
 
     Retention applyTo(Retention old) {
+        Retention left = old.from(before).hidingBelow(hiddenBelow);
         return new Retention(
-                Math.max(old.firstPosition(), before),
+                left.firstPosition(),
                 limits == null ? old.maxAgeMillis() : limits.maxAgeMillis,
                 limits == null ? old.maxCount() : limits.maxCount,
-                old.deleted() || forGood);
+                old.deleted() || forGood,
+                left.truncatedBelow());
     }
 }

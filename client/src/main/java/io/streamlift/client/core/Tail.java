@@ -42,7 +42,7 @@ public final class Tail extends StreamCall {
     /** The epoch of the stream's last recovery when the tail was last opened, or 1 if it had none. Until then, what the caller said. */
     private int seenInEpoch;
 
-    /** The highest first position in the records that nodes have sent, and the last that the caller was told. */
+    /** The highest truncation in the records that nodes have sent, and the last that the caller was told. */
     private long firstKept;
 
     private long toldFirstKept;
@@ -104,7 +104,7 @@ public final class Tail extends StreamCall {
         return seenInEpoch > 1 ? seenInEpoch : 0;
     }
 
-    /** Has the caller told each time that it is past more events that a change of the stream's retention has deleted. */
+    /** Has the caller told each time that it is past more events that a truncation or a deletion has taken. */
     public void tellTruncations(LongConsumer firstKeptPosition) {
         onTruncated = firstKeptPosition;
     }
@@ -253,7 +253,7 @@ public final class Tail extends StreamCall {
             announced = true;
             report(subscribed);
         }
-        firstKept = Math.max(firstKept, subscribed.record().retention().firstPosition());
+        firstKept = Math.max(firstKept, subscribed.record().retention().truncatedBelow());
         tellTruncation();
     }
 

@@ -53,7 +53,7 @@ final class Conflicts {
      */
     static boolean mayReuseIds(long expected, long position, Retention retention, long end) {
         return expected == 0
-                ? end == retention.firstPosition()
+                ? end == retention.truncatedBelow()
                 : expected > position && expected != Request.STREAM_EXISTS;
     }
 

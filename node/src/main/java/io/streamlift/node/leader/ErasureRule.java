@@ -13,7 +13,7 @@ final class ErasureRule {
     private ErasureRule() {}
 
     static boolean allows(Request.Append erasure, Retention retention, long end) {
-        return retention.firstPosition() < end && lastErasedBy(erasure) < end;
+        return retention.truncatedBelow() < end && lastErasedBy(erasure) < end;
     }
 
     /** Answers one that was not allowed when the log ended there, which must be committed by now. */

@@ -59,15 +59,15 @@ public record Creations(List<Creation> all) {
     }
 
     /**
-     * The positions of stored events that may have created the stream with no note. They are the oldest, and the first that
-     * the record keeps, since the first release took no notes. There are none once the oldest, or an earlier one, is noted.
+     * The positions of stored events that may have created the stream with no note. They are the oldest, and the one at
+     * the last truncation, since the first release took no notes. There are none once the oldest, or an earlier one, is noted.
      */
-    public List<Long> unnoted(long floor, long firstPosition, long end) {
+    public List<Long> unnoted(long floor, long truncatedBelow, long end) {
         if (all.size() == MAX_KEPT || (!all.isEmpty() && all.getFirst().position <= floor)) {
             return List.of();
         }
         // The oldest comes last, since its note ends the search.
-        return LongStream.of(firstPosition, floor)
+        return LongStream.of(truncatedBelow, floor)
                 .filter(position -> position >= floor && position < end)
                 .distinct()
                 .boxed()

@@ -76,8 +76,7 @@ public final class RetentionProposals {
         StreamRecord record = replica.record();
         if (!replica.state().isClosed()
                 && change instanceof RecordChange.OfRetention wanted
-                && wanted.retain().retention().firstPosition()
-                        > record.retention().firstPosition()) {
+                && !record.retention().notBelow(wanted.retain().retention()).equals(record.retention())) {
             record.quorum().stream()
                     .filter(member -> member != shard.self())
                     .forEach(member -> shard.send(member, replica, new StreamMessage.Truncating()));

@@ -32,7 +32,7 @@ public sealed interface Request {
     /** Whether a stream with this retention and this end is as a request expects. */
     static boolean isAsExpected(long expected, Retention retention, long end) {
         return expected == ANY_POSITION
-                || (expected == STREAM_EXISTS ? retention.firstPosition() < end : expected == end);
+                || (expected == STREAM_EXISTS ? retention.truncatedBelow() < end : expected == end);
     }
 
     /** A request that the stream's own shard serves. */

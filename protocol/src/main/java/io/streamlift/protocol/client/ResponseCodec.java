@@ -2,8 +2,10 @@ package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.access.LeaseVoters;
 import io.streamlift.protocol.access.TokenInfo;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.feed.Notice;
@@ -80,7 +82,7 @@ final class ResponseCodec {
         } else if (response instanceof Response.Subscribed subscribed) {
             writeHead(SUBSCRIBED, response, out);
             out.varint(subscribed.from());
-            subscribed.record().write(out);
+            writeWithTruncation(subscribed.record(), out);
             out.varint(subscribed.end());
         } else if (response instanceof Response.Redirect redirect) {
             writeHead(REDIRECT, response, out);
@@ -91,7 +93,7 @@ final class ResponseCodec {
             out.bool(made != null);
             if (made != null) {
                 out.varint(made.id());
-                made.record().write(out);
+                writeWithTruncation(made.record(), out);
                 out.varint(made.firstPosition());
                 out.varint(made.nextPosition());
                 out.bool(made.made());
@@ -159,7 +161,7 @@ final class ResponseCodec {
             out.bytes(held.runs());
         } else if (response instanceof Response.Retained retained) {
             writeHead(RETAINED, response, out);
-            retained.record().write(out);
+            writeWithTruncation(retained.record(), out);
             out.varint(retained.firstPosition());
             out.varint(retained.nextPosition());
             out.bool(retained.made());
@@ -288,6 +290,20 @@ final class ResponseCodec {
         in.bool();
         return new Response.Inspected(
                 id, record, leading, committedEnd, end, rank, waitsFor, setback, boot, in.bool(), in.bool());
+    }
+
+    /**
+     * A client from before the fifth release reads one position of a retention. In these answers it takes that for a truncation, which it
+     * announces or orders again, so it is given the one that was ordered.
+     */
+    private static void writeWithTruncation(StreamRecord record, WireWriter out) {
+        Retention kept = record.retention();
+        if (kept.hasTwoPositions() && out.readerRelease() < ClusterVersion.FIFTH) {
+            var ordered = new Retention(kept.truncatedBelow(), kept.maxAgeMillis(), kept.maxCount(), kept.deleted());
+            new StreamRecord(record.epoch(), record.quorum(), record.next(), ordered, record.recovery()).write(out);
+        } else {
+            record.write(out);
+        }
     }
 
     private static void writeHead(int kind, Response response, WireWriter out) {

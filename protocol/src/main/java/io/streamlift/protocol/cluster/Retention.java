@@ -12,20 +12,51 @@ import io.streamlift.protocol.wire.WireWriter;
  * @param maxAgeMillis events that were stored longer ago are gone too, or {@link #UNLIMITED}
  * @param maxCount all but this many of the last events are gone too, or {@link #UNLIMITED}
  * @param deleted whether the stream is gone for good, with its name; such a retention never changes again
+ * @param truncatedBelow the events below it are gone because a truncation or a deletion ordered that; it never falls either. Those from
+ *     there up to the first position expired under earlier limits, or were lost. Only this position is announced, and decides whether the
+ *     stream exists. Below the fifth cluster version it is the first position
  */
-public record Retention(long firstPosition, long maxAgeMillis, long maxCount, boolean deleted) {
+public record Retention(long firstPosition, long maxAgeMillis, long maxCount, boolean deleted, long truncatedBelow) {
     public static final long UNLIMITED = 0;
     public static final Retention EVERYTHING = new Retention(0, UNLIMITED, UNLIMITED, false);
 
+    private static final int DELETED = 1;
+
+    /** Shares a byte with {@link #DELETED}, so that a retention whose two positions are the same pays nothing. */
+    private static final int HAS_TWO_POSITIONS = 2;
+
+    public Retention {
+        truncatedBelow = Math.min(truncatedBelow, firstPosition);
+    }
+
+    /** Of a stream that has been truncated before that first position. */
+    public Retention(long firstPosition, long maxAgeMillis, long maxCount, boolean deleted) {
+        this(firstPosition, maxAgeMillis, maxCount, deleted, firstPosition);
+    }
+
     public static Retention read(WireReader in) {
-        return new Retention(in.varlong(), in.varlong(), in.varlong(), in.bool());
+        long firstPosition = in.varlong();
+        long maxAgeMillis = in.varlong();
+        long maxCount = in.varlong();
+        int flags = in.u8();
+        long truncatedBelow = (flags & HAS_TWO_POSITIONS) == 0 ? firstPosition : in.varlong();
+        return new Retention(firstPosition, maxAgeMillis, maxCount, (flags & DELETED) != 0, truncatedBelow);
     }
 
     public void write(WireWriter out) {
         out.varint(firstPosition);
         out.varint(maxAgeMillis);
         out.varint(maxCount);
-        out.bool(deleted);
+        boolean writesBoth = hasTwoPositions() && out.readerRelease() >= ClusterVersion.FIFTH;
+        out.u8((deleted ? DELETED : 0) | (writesBoth ? HAS_TWO_POSITIONS : 0));
+        if (writesBoth) {
+            out.varint(truncatedBelow);
+        }
+    }
+
+    /** Whether it needs the fifth cluster version. */
+    public boolean hasTwoPositions() {
+        return truncatedBelow != firstPosition;
     }
 
     public boolean keepsEverything() {
@@ -38,7 +69,7 @@ public record Retention(long firstPosition, long maxAgeMillis, long maxCount, bo
 
     /** Whether the other may follow this one, which it may unless it would bring something back. */
     public boolean mayBecome(Retention other) {
-        return !deleted && other.firstPosition >= firstPosition;
+        return !deleted && other.firstPosition >= firstPosition && other.truncatedBelow >= truncatedBelow;
     }
 
     /** The first position that is kept of a stream with that committed end, by every rule but age. */
@@ -56,8 +87,31 @@ public record Retention(long firstPosition, long maxAgeMillis, long maxCount, bo
         return maxAgeMillis != UNLIMITED && maxAgeMillis < Limits.ID_MEMORY_MILLIS;
     }
 
-    /** The same, with nothing kept below that position. */
+    /** The same, truncated before that position. */
     public Retention from(long position) {
-        return position <= firstPosition ? this : new Retention(position, maxAgeMillis, maxCount, deleted);
+        return position <= truncatedBelow
+                ? this
+                : new Retention(Math.max(firstPosition, position), maxAgeMillis, maxCount, deleted, position);
+    }
+
+    /** The same, with nothing kept below that position, though nobody has ordered that. */
+    public Retention hidingBelow(long position) {
+        return position <= firstPosition
+                ? this
+                : new Retention(position, maxAgeMillis, maxCount, deleted, truncatedBelow);
+    }
+
+    /** The same, without whatever is gone by the other's positions. */
+    public Retention notBelow(Retention other) {
+        return from(other.truncatedBelow).hidingBelow(other.firstPosition);
+    }
+
+    /** The same, as a cluster below the fifth version records it. There, all that is gone counts as truncated. */
+    public Retention withOnePosition() {
+        return from(firstPosition);
+    }
+
+    public Retention withLimits(long newMaxAgeMillis, long newMaxCount) {
+        return new Retention(firstPosition, newMaxAgeMillis, newMaxCount, deleted, truncatedBelow);
     }
 }

@@ -13,7 +13,7 @@ import io.streamlift.protocol.wire.WireWriter;
  *
  * @param recoveryEpoch that of the stream's last forced recovery, or 0. The positions are those of the history that it went on with
  * @param cut if that recovery is news, the position from which it may have changed events; otherwise {@link #NO_CUT}
- * @param firstKept the record's first position, or {@link #DELETED}
+ * @param firstKept the position before which the stream has been truncated, or {@link #DELETED}
  * @param truncates whether {@code firstKept} is news
  */
 public record Notice(
@@ -66,7 +66,7 @@ public record Notice(
     }
 
     public static long firstKeptOf(StreamRecord record) {
-        return record.retention().deleted() ? DELETED : record.retention().firstPosition();
+        return record.retention().deleted() ? DELETED : record.retention().truncatedBelow();
     }
 
     public static Notice read(WireReader in) {

@@ -38,7 +38,7 @@ public final class SkippedEpochs {
                 (int) epoch,
                 lost.quorum(),
                 lost.next(),
-                found.retention().from(lost.retention().firstPosition()),
+                found.retention().notBelow(lost.retention()),
                 found.recovery());
     }
 }

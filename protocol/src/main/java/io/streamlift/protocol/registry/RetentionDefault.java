@@ -27,6 +27,6 @@ public record RetentionDefault(String prefix, long maxAgeMillis, long maxCount, 
 
     /** The retention with these limits in place of its own. */
     public Retention appliedTo(Retention old) {
-        return new Retention(old.firstPosition(), maxAgeMillis, maxCount, old.deleted());
+        return old.withLimits(maxAgeMillis, maxCount);
     }
 }

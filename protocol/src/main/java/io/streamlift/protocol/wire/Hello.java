@@ -14,8 +14,9 @@ import java.util.UUID;
  * @param token a client's, or empty
  * @param relayTo empty, or the address of the node or registry member that this greeting is meant for. The node that receives it then
  *     passes it on, and after it all bytes in both directions
+ * @param release the newest {@link ClusterVersion} that a client knows, by which a node tells what it can read; 0 before the fifth
  */
-public record Hello(int version, Role role, UUID cluster, int from, int to, String token, String relayTo) {
+public record Hello(int version, Role role, UUID cluster, int from, int to, String token, String relayTo, int release) {
     /** The version of the client protocol. It never rises: the protocol only gains new kinds of requests. */
     public static final int CLIENT_VERSION = 8;
     /** The version of the messages between nodes, and between a node and the registry. */
@@ -95,11 +96,11 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
     }
 
     public Hello(int version, Role role, UUID cluster, int from, int to, String token) {
-        this(version, role, cluster, from, to, token, "");
+        this(version, role, cluster, from, to, token, "", 0);
     }
 
     public static Hello client(UUID cluster, int to) {
-        return new Hello(CLIENT_VERSION, Role.CLIENT, cluster, 0, to, "");
+        return new Hello(CLIENT_VERSION, Role.CLIENT, cluster, 0, to, "", "", ClusterVersion.CURRENT);
     }
 
     public static Hello peer(UUID cluster, int from, int to) {
@@ -120,7 +121,8 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
                 in.varint(),
                 in.varint(),
                 in.hasMore() ? in.string() : "",
-                in.hasMore() ? in.string() : "");
+                in.hasMore() ? in.string() : "",
+                in.hasMore() ? in.varint() : 0);
     }
 
     public byte[] encode() {
@@ -131,26 +133,29 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
         out.varint(from);
         out.varint(to);
         out.string(token);
-        if (isRelayed()) {
+        if (isRelayed() || release != 0) {
             out.string(relayTo);
+        }
+        if (release != 0) {
+            out.varint(release);
         }
         return out.toByteArray();
     }
 
     public Hello withToken(String text) {
-        return new Hello(version, role, cluster, from, to, text, relayTo);
+        return new Hello(version, role, cluster, from, to, text, relayTo, release);
     }
 
     public Hello asOwnClient() {
-        return new Hello(version, role, cluster, OWN_CLIENT, to, token, relayTo);
+        return new Hello(version, role, cluster, OWN_CLIENT, to, token, relayTo, release);
     }
 
     public Hello asOutsider() {
-        return new Hello(version, role, cluster, 0, to, token, relayTo);
+        return new Hello(version, role, cluster, 0, to, token, relayTo, release);
     }
 
     public Hello withRelayTo(String address) {
-        return new Hello(version, role, cluster, from, to, token, address);
+        return new Hello(version, role, cluster, from, to, token, address, release);
     }
 
     public boolean isRelayed() {

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 public final class WireWriter {
     private byte[] bytes;
     private int size;
+    private int readerRelease = Integer.MAX_VALUE;
 
     public WireWriter() {
         this(256);
@@ -17,6 +18,15 @@ public final class WireWriter {
 
     public WireWriter(int capacity) {
         bytes = new byte[capacity];
+    }
+
+    /** The newest cluster version that the reader of these bytes knows. A value leaves out the fields that came later. */
+    public int readerRelease() {
+        return readerRelease;
+    }
+
+    public void setReaderRelease(int release) {
+        readerRelease = release;
     }
 
     public void u8(int value) {

@@ -171,8 +171,19 @@ final class Service {
                 "a subscriber's creation can be told apart";
             case AdminRequest.NoteRestore _ -> "every restore is recorded";
             case AdminRequest.MergeLateRecord _ -> "a rebuilt registry takes a late record";
+            case NodeRequest.Change change
+            when change.changes().stream().anyMatch(Service::hasTwoPositions) ->
+                "a record tells expiry from truncation";
+            case AdminRequest.CreateStreams(var streams)
+            when streams.stream().anyMatch(each -> each.retention().hasTwoPositions()) ->
+                "a record tells expiry from truncation";
             default -> null;
         };
+    }
+
+    private static boolean hasTwoPositions(RecordChange change) {
+        return change instanceof RecordChange.OfRetention wanted
+                && wanted.retain().retention().hasTwoPositions();
     }
 
     private static @Nullable String whatNeedsLaterVersion(RegistryRequest request, int clusterVersion) {

@@ -149,14 +149,14 @@ final class RecoveryCommands {
                                 + retired + "`"));
     }
 
-    private static StreamRecord recovered(
-            StreamRecord lost, Recover request, NodeEntry owner, ForcedRecovery recovery) {
+    private StreamRecord recovered(StreamRecord lost, Recover request, NodeEntry owner, ForcedRecovery recovery) {
         Retention retention = lost.retention();
+        Retention left = retention.deleted() ? retention : retention.hidingBelow(request.firstPosition());
         return new StreamRecord(
                 request.epoch() + 1,
                 NodeList.of(owner.id()),
                 NodeList.EMPTY,
-                retention.deleted() ? retention : retention.from(request.firstPosition()),
+                tables.globals.hasFifthVersion() ? left : left.withOnePosition(),
                 recovery);
     }
 

@@ -42,7 +42,7 @@ final class StreamContents {
         cluster.blocking.list(prefix).forEach(entry -> {
             Kept kept = cluster.client.retention(entry.name()).get().join();
             List<String> lines = new ArrayList<>(kept.isEmpty() ? List.of() : eventsOf(cluster, entry.name()));
-            lines.add("factor " + entry.factor() + ", " + kept.retention().from(kept.firstPosition()) + ", next "
+            lines.add("factor " + entry.factor() + ", " + kept.retention().hidingBelow(kept.firstPosition()) + ", next "
                     + kept.nextPosition());
             storedMetadata(cluster, entry.name()).ifPresent(set -> lines.add("metadata " + describe(set)));
             streams.put(entry.name().substring(prefix.length()), lines);

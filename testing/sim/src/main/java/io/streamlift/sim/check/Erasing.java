@@ -62,7 +62,7 @@ public final class Erasing {
         Map<Long, String> marks = new HashMap<>();
         LongStream.concat(
                         erased.keySet().stream().mapToLong(Long::longValue),
-                        LongStream.range(0, history.keeping().truncatedBelow()))
+                        LongStream.range(0, history.keeping().recordedBelow()))
                 .forEach(position -> {
                     UUID id = history.idAt(position);
                     if (id != null) {
@@ -122,7 +122,7 @@ public final class Erasing {
         long last = erasure.erases[erasure.erases.length - 1];
         require(
                 last >= Math.min(endBefore, history.knownEnd())
-                        || history.keeping().firstRecorded() >= endBefore
+                        || history.keeping().truncationRecorded() >= endBefore
                         || history.isForgiven(),
                 "an erasure of " + last + " was refused, though the stream had reached " + endBefore);
     }

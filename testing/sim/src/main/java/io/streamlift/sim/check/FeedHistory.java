@@ -71,7 +71,7 @@ public final class FeedHistory {
                         forked || history.keeping().mayBeGoneBelow(to, 0),
                         "events %d up to %d were said to be gone".formatted(from, to));
             case FeedItem.Truncated(var _, long firstKept) ->
-                require(firstKept <= record.retention().firstPosition(), "it was said to begin at " + firstKept);
+                require(firstKept <= record.retention().truncatedBelow(), "it was said to begin at " + firstKept);
             case FeedItem.Deleted _ -> history.keeping().saidDeleted();
             case FeedItem.Recovered(var _, int epoch, long _) ->
                 require(epoch <= record.recovery().epoch(), "it was said to be recovered in epoch " + epoch);

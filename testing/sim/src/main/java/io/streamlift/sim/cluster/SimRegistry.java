@@ -87,6 +87,7 @@ public final class SimRegistry {
     private Registry state = new Registry(store);
     private Runnable onLookup = () -> {};
     private VersionRange leaderVersions = ClusterVersion.SERVED;
+    private int foundedAtVersion = ClusterVersion.CURRENT;
     private boolean running = true;
     private int rebuilds;
     private long lagNanos;
@@ -339,6 +340,7 @@ public final class SimRegistry {
     /** Founds the cluster at that version, as if it had yet to be finalized. No node may have started. */
     public void foundAtVersion(int version) {
         leaderVersions = VersionRange.ofBuild(version);
+        foundedAtVersion = version;
         // The first tick has founded it at the current version already.
         store = new MemoryStore();
         state = new Registry(store);
@@ -360,6 +362,11 @@ public final class SimRegistry {
 
     public LastExclusion lastExclusionOf(SimStream stream) {
         return ((RegistryReply.ExcludedLast) state.query(new AdminRequest.GetLastExclusion(stream.name()))).exclusion();
+    }
+
+    /** If not, some node may have yet to hear of that version. */
+    boolean wasFoundedAtFifthVersion() {
+        return foundedAtVersion >= ClusterVersion.FIFTH;
     }
 
     boolean hasFifthVersion() {

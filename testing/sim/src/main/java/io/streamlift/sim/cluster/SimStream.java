@@ -226,7 +226,11 @@ public final class SimStream {
     private void order(AdminRequest.Recover request, boolean skipsDamage, long certainEnd) {
         SimNode target = cluster.node(request.node());
         onRecovery = () -> {
-            history.keeping().recovering(request.firstPosition(), skipsDamage || !cluster.checksRetentions());
+            history.keeping()
+                    .recovering(
+                            request.firstPosition(),
+                            skipsDamage || !cluster.checksRetentions(),
+                            cluster.registry().hasFifthVersion());
             cluster.excuses().recovering(this, target, certainEnd, skipsDamage);
             cluster.count("forced_recoveries");
         };
@@ -397,6 +401,9 @@ public final class SimStream {
         if (!cluster.checksRetentions()) {
             history.keeping().restoredWith(changed.retention());
         } else if (existed) {
+            if (cluster.registry().wasFoundedAtFifthVersion()) {
+                history.keeping().requireOrdered(changed.retention());
+            }
             history.keeping().recorded(changed.retention());
         } else if (FeedSetting.owns(name)) {
             history.keeping().restoredWith(changed.retention());

@@ -10,6 +10,7 @@ import io.streamlift.client.core.RetentionChange;
 import io.streamlift.client.core.RetentionChange.Limits;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
@@ -84,6 +85,36 @@ class MirrorStepsTest {
                     .as("an event that was deleted shows beside later ones")
                     .isTrue();
         }
+    }
+
+    @Test
+    void theStandbyTakesForTruncatedOnlyWhatItsSourceDoes() {
+        SimStream early = add("before-the-mirror");
+        SimStream followed = add("followed");
+        SimStream overtaking = add("overtaking");
+        streams.forEach(stream -> stream.appendAndAwaitAck("0", "1", "2", "3"));
+        streams.forEach(stream -> stream.retainAndAwait(new RetentionChange(1, null, false)));
+        limit(early, 0, 1);
+        MirrorProcess mirror = follow();
+
+        mirror.pause();
+        overtaking.appendAndAwaitAck("4", "5", "6");
+        streams.forEach(stream -> limit(stream, 0, 1));
+        streams.forEach(stream -> limit(stream, 0, 100));
+        mirror.resume();
+        clusters.eventually(() -> streams.stream()
+                .map(this::retentionOnStandby)
+                .allMatch(kept -> kept.maxCount() == 100 && kept.firstPosition() >= 3));
+        clusters.awaitCaughtUp();
+        assertThat(streams).allMatch(stream -> retentionOnStandby(stream).truncatedBelow() == 1);
+
+        followed.retainAndAwait(new RetentionChange(2, null, false));
+        clusters.awaitCaughtUp();
+        assertThat(retentionOnStandby(followed)).isEqualTo(new Retention(3, 0, 100, false, 2));
+    }
+
+    private Retention retentionOnStandby(SimStream stream) {
+        return clusters.standby.stream(stream.name()).record().retention();
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.mirror.Standby;
 import io.streamlift.protocol.mirror.StoredReport;
@@ -163,7 +164,9 @@ final class TwoClusters {
         }
         var state = (Response.Surveyed) answer;
         List<String> lines = new ArrayList<>();
-        lines.add(state.record().exists() + " " + state.record().retention().from(state.firstPosition()) + " to "
+        Retention kept = state.record().retention().hidingBelow(state.firstPosition());
+        lines.add(state.record().exists() + " "
+                + (cluster.registry().wasFoundedAtFifthVersion() ? kept : kept.withOnePosition()) + " to "
                 + state.nextPosition());
         var metadata =
                 ((RegistryReply.Metadata) cluster.registry().ask(new AdminRequest.GetMetadata(stream, null))).latest();

@@ -83,9 +83,8 @@ class StreamExistsTest {
         cluster.healAndVerify();
     }
 
-    /** A documented limit: a change of limits records what has expired as a truncation does. */
     @Test
-    void aStreamWhoseEventsHaveAllExpiredExistsUntilItsLimitsAreChanged() {
+    void aStreamWhoseEventsHaveAllExpiredExistsUntilItIsDeleted() {
         stream.appendAndAwaitAck("0");
         stream.retainAndAwait(keepFor(ofSeconds(1)));
         cluster.runFor(ofMinutes(1));
@@ -94,7 +93,12 @@ class StreamExistsTest {
 
         stream.retainAndAwait(keepFor(ofSeconds(2)));
 
-        assertThat(appendIfExists("2")).isEqualTo(SimClient.Outcome.CONFLICT);
+        assertThat(appendIfExists("2")).isEqualTo(SimClient.Outcome.STORED);
+        cluster.runFor(ofMinutes(1));
+        stream.retainAndAwait(keepFor(ofSeconds(3)));
+        assertThat(cluster.await(stream.retain(Request.STREAM_EXISTS, DELETE))).isInstanceOf(Response.Retained.class);
+
+        assertThat(appendIfExists("3")).isEqualTo(SimClient.Outcome.CONFLICT);
         cluster.healAndVerify();
     }
 
