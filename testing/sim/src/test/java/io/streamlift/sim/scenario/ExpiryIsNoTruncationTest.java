@@ -53,17 +53,18 @@ class ExpiryIsNoTruncationTest {
     }
 
     @Test
-    void aRecoveryThatGivesEventsUpTruncatesNothing() {
+    void aRecoveryThatBeginsAfterExpiredEventsTruncatesNothing() {
         SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
         SimStream stream = cluster.createStreamOn("a");
+        stream.retainAndAwait(limits(0, 1));
         stream.appendAndAwaitAck("0", "1", "2");
         cluster.node("a").crash();
         cluster.node("a").retire();
         cluster.runFor(ofSeconds(10));
 
-        stream.recoverOn("b", 3);
+        stream.recoverOn("b", 2);
 
-        assertThat(stream.record().retention()).isEqualTo(Retention.EVERYTHING.hidingBelow(3));
+        assertThat(stream.record().retention()).isEqualTo(new Retention(2, 0, 1, false, 0));
     }
 
     @Test
