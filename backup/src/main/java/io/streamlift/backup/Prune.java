@@ -4,6 +4,8 @@ import io.streamlift.backup.format.BackupException;
 import io.streamlift.backup.format.Extent;
 import io.streamlift.backup.format.Generation;
 import io.streamlift.backup.run.Progress;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -12,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * only on the last finished one, and a run that has claimed it before is listed.
  */
 public final class Prune {
+    private static final int MAX_NAMED = 20;
+
     private Prune() {}
 
     /**
@@ -43,6 +47,34 @@ public final class Prune {
             throw notWhole(last, "see above");
         }
         return unneeded;
+    }
+
+    /** Throws {@link BackupException} if deleting those generations would take the last copy of {@link LostEvents}. */
+    public static void requireNoLastCopies(Generation last, List<Generation> unneeded) {
+        if (unneeded.isEmpty() || !last.hasRecoveredStream()) {
+            return;
+        }
+        Generation oldestLeft = last.directory().generations(last.part()).stream()
+                .filter(each -> each.number() > unneeded.getFirst().number() && each.isFinished())
+                .findFirst()
+                .orElse(last);
+        for (Generation doomed : unneeded) {
+            LostEvents byThen = new LostEvents(doomed, oldestLeft);
+            LostEvents byNow = new LostEvents(doomed, last);
+            List<StreamName> named = new ArrayList<>();
+            doomed.segments(_ -> {})
+                    .forEachRemaining(segment -> segment.stream()
+                            .filter(saved -> byThen.areIn(saved) && byNow.areIn(saved))
+                            .limit(MAX_NAMED - named.size())
+                            .forEach(saved -> named.add(saved.name())));
+            if (!named.isEmpty()) {
+                throw new BackupException("generation " + doomed.number() + " of part " + doomed.part()
+                        + " has the last copy of events that a forced recovery has given up, in " + named
+                        + (named.size() == MAX_NAMED ? " and perhaps more" : "")
+                        + ", so nothing is deleted; restore them with --generation and --as if you want them,"
+                        + " and then prune with --accept-data-loss");
+            }
+        }
     }
 
     /** Whoever has made a full generation counts on a prune to delete those before it, with the erased events in them. */

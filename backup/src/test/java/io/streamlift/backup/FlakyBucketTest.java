@@ -13,6 +13,7 @@ import io.streamlift.backup.format.Part;
 import io.streamlift.backup.format.Source;
 import io.streamlift.backup.run.Progress;
 import io.streamlift.backup.store.BucketStore;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.StreamName;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +72,45 @@ class FlakyBucketTest {
         prune(connect(0), 1);
         requireRestorable(connect(0));
         assertThat(connect(0).generations(Part.WHOLE)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPruneSparesTheLastCopyOfEventsThatARecoveryGaveUp(boolean wereTheFirst) {
+        ChangingStream stream =
+                recoverAfterABackup(wereTheFirst ? 6 : 4, new Retention(wereTheFirst ? 2 : 0, 0, 0, false, 0));
+
+        assertThatThrownBy(() -> prune(connect(0), 1)).hasMessageContaining("has given up, in [s0]");
+
+        stream.first = 6;
+        stream.record = stream.record.retaining(Retention.EVERYTHING.from(6));
+        backUp(connect(0), true);
+        prune(connect(0), 1);
+        assertThat(connect(0).generations(Part.WHOLE)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0, 0", "2, 0, 0, 2", "2, 0, 7, 0", "2, 1000, 0, 0"})
+    void aRecoveryThatLostNothingButWhatWasToGoStopsNoPrune(
+            long first, long maxAgeMillis, long maxCount, long truncatedBelow) {
+        recoverAfterABackup(6, new Retention(first, maxAgeMillis, maxCount, false, truncatedBelow));
+
+        prune(connect(0), 1);
+
+        assertThat(connect(0).generations(Part.WHOLE)).hasSize(1);
+    }
+
+    /** Of six saved events, the stream is left with those below that end which the retention keeps. It gains three, and is saved in full. */
+    private ChangingStream recoverAfterABackup(int end, Retention left) {
+        ChangingStream stream = streams.getFirst();
+        stream.append(2, 2, 2);
+        backUp(connect(0), false);
+        stream.record = stream.record.retaining(left);
+        stream.first = (int) left.firstPosition();
+        stream.recoverWith(end);
+        stream.append(3);
+        backUp(connect(0), true);
+        return stream;
     }
 
     @Test
@@ -215,7 +256,10 @@ class FlakyBucketTest {
     }
 
     private void prune(BackupDirectory directory, int keep) {
-        Prune.unneeded(lastIn(directory), keep, progress).forEach(Generation::delete);
+        Generation last = lastIn(directory);
+        List<Generation> unneeded = Prune.unneeded(last, keep, progress);
+        Prune.requireNoLastCopies(last, unneeded);
+        unneeded.forEach(Generation::delete);
     }
 
     /** A server that does not answer must not pass for damage, for which a restore would cut streams short. */

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -117,6 +118,11 @@ public record Generation(BackupDirectory directory, Part part, int number) {
         return hasEntry(_ -> {}, saved -> saved.needsGenerationBefore(other.number));
     }
 
+    /** Whether some stream had been recovered by force, or restored. */
+    public boolean hasRecoveredStream() {
+        return hasEntry(_ -> {}, saved -> saved.recovery().epoch() != 0);
+    }
+
     private boolean hasEntry(Consumer<String> gaps, Predicate<SavedStream> wanted) {
         for (Iterator<List<SavedStream>> segments = segments(gaps); segments.hasNext(); ) {
             if (segments.next().stream().anyMatch(wanted)) {
@@ -148,8 +154,14 @@ public record Generation(BackupDirectory directory, Part part, int number) {
 
     /** Tests whether it has an entry for a stream. Names must be asked for in rising order. */
     public Predicate<StreamName> listsInTurn() {
+        var entries = entriesInTurn();
+        return name -> entries.apply(name).isPresent();
+    }
+
+    /** Gives its entry for a stream. Names must be asked for in rising order. */
+    public Function<StreamName, Optional<SavedStream>> entriesInTurn() {
         var cursor = new EarlierStreams.Cursor(this);
-        return name -> cursor.advanceTo(name) != null;
+        return name -> Optional.ofNullable(cursor.advanceTo(name));
     }
 
     /** Reads and checks an extent that one of its indexes names. */

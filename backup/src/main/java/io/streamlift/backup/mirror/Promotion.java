@@ -178,7 +178,7 @@ public final class Promotion {
             if (record.retention().maxAgeMillis() != StandbyRecords.HIDING_AGE_MILLIS) {
                 return completedFuture(true);
             }
-            // The mirror broke off while it filled a gap. Lifting the limit records the stand-ins as deleted.
+            // The mirror broke off while it filled a gap. Lifting the limit records the stand-ins as gone.
             var limits = new RetentionChange.Limits(
                     Retention.UNLIMITED, record.retention().maxCount());
             return standby.change(stream, record.epoch(), end, new RetentionChange(0, limits, false))

@@ -40,6 +40,14 @@ final class PruneCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Say what would be deleted, and delete nothing.")
     boolean dryRun;
 
+    // Off, because the events are then gone for good. Turn it on once you have restored those that you want. Nothing
+    // was
+    // measured. See journal/bugs/prune-deletes-events-that-a-recovery-gave-up.md.
+    @Option(
+            names = "--accept-data-loss",
+            description = "Also delete the last copy of events that a forced recovery has given up.")
+    boolean acceptsDataLoss;
+
     @Mixin
     Output output;
 
@@ -68,9 +76,17 @@ final class PruneCommand implements Callable<Integer> {
     private List<Generation> unneededIn(BackupDirectory directory) {
         try (ProgressReport report = new ProgressReport(output)) {
             return directory.finished(part == null ? null : Part.parse(part), 0, output::warn).stream()
-                    .flatMap(last -> Prune.unneeded(last, keep, report.progress()).stream())
+                    .flatMap(last -> unneededBy(last, report).stream())
                     .toList();
         }
+    }
+
+    private List<Generation> unneededBy(Generation last, ProgressReport report) {
+        List<Generation> unneeded = Prune.unneeded(last, keep, report.progress());
+        if (!acceptsDataLoss) {
+            Prune.requireNoLastCopies(last, unneeded);
+        }
+        return unneeded;
     }
 
     private String inWords(List<Pruned> pruned) {

@@ -426,7 +426,8 @@ class MirrorTest {
         promote(clusters);
 
         assertThat(TwoClusters.contentsOf(clusters.standby, stream.name))
-                .containsExactly("true " + Retention.EVERYTHING.from(10_001) + " to 10001", "no metadata");
+                .containsExactly(
+                        "true " + Retention.EVERYTHING.from(1).hidingBelow(10_001) + " to 10001", "no metadata");
     }
 
     @ParameterizedTest
