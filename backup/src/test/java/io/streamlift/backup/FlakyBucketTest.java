@@ -40,6 +40,10 @@ class FlakyBucketTest {
     private static final Source SOURCE = new Source(new UUID(1, 1), "");
     private static final int STREAMS = 4;
     private static final int STEPS = 30;
+
+    /** Four seconds after the time of every event. */
+    private static final long RUN_MILLIS = 5_000;
+
     private static final double FAULT_SHARE = 0.01;
 
     private final FlakyBucket.Server server = new FlakyBucket.Server();
@@ -232,7 +236,7 @@ class FlakyBucketTest {
                 streams.stream().mapToInt(stream -> stream.events.size()).toArray();
         try (GenerationWriter writer = directory.begin(Part.WHOLE, SOURCE, full)) {
             fill(writer, full);
-            var _ = writer.finish(1, false, List.of());
+            var _ = writer.finish(RUN_MILLIS, false, List.of());
         }
         hasBackup = true;
         IntStream.range(0, STREAMS).forEach(index -> promised[index] = Math.max(promised[index], sizesAtStart[index]));

@@ -137,12 +137,13 @@ class RetainTest {
         assertThat(record.retention()).isEqualTo(new Retention(4, 0, 3, false));
     }
 
+    /** The leader adds what the limit has taken, as expired. */
     @Test
-    void liftingALimitBringsNothingBack() {
+    void liftingALimitOrdersNoTruncation() {
         run(Request.ANY_POSITION, keep(3));
         run(Request.ANY_POSITION, keep(Retention.UNLIMITED));
 
-        assertThat(record.retention()).isEqualTo(Retention.EVERYTHING.from(7));
+        assertThat(record.retention()).isEqualTo(Retention.EVERYTHING);
     }
 
     @Test
