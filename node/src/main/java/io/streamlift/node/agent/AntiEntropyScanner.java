@@ -1,5 +1,6 @@
 package io.streamlift.node.agent;
 
+import io.streamlift.node.background.AntiEntropy;
 import io.streamlift.node.loop.Passes;
 import io.streamlift.node.loop.Recurring;
 import io.streamlift.node.replica.ShardContext;
@@ -18,20 +19,21 @@ final class AntiEntropyScanner {
     private static final long PAGE_PAUSE_MILLIS = 10;
     private static final long PASS_PAUSE_MILLIS = 2_000;
 
-    /** Passes that skip no stream follow a peer's return for this long, in case the first one's messages are lost. */
-    private static final long THOROUGH_MILLIS = 15_000;
+    /** The least pause grows by this much with each step of the peers' slowness, and is nothing among healthy machines. */
+    private static final long PAUSE_WHEN_LATE_MILLIS = 1_000;
 
     private final Shards shards;
     private final ShardContext home;
     private final Recurring sweeps;
-    private long returnsSeen = -1;
-    private long thoroughUntilMillis;
+    private final long thoroughUntilMillis;
     private long dueMillis = Long.MIN_VALUE;
+    private long earliestMillis = Long.MIN_VALUE;
 
     AntiEntropyScanner(Shards shards, Passes passes) {
         sweeps = passes.add("the sweep of unsettled replicas", Stat.SWEEP_PASS_SECONDS);
         this.shards = shards;
         this.home = shards.home();
+        thoroughUntilMillis = home.nowMillis() + AntiEntropy.THOROUGH_MILLIS;
     }
 
     /** Begins a sweep if none is under way, and if one is due or the last report named trouble that may have ended. */
@@ -40,12 +42,8 @@ final class AntiEntropyScanner {
         boolean wanted = home.nowMillis() >= dueMillis
                 || !reported.isProven()
                 || reported.lagging().count(home.peers::takesEvents) > 0;
-        if (sweeps.isUnderWay() || !wanted) {
+        if (sweeps.isUnderWay() || !wanted || home.nowMillis() < earliestMillis) {
             return;
-        }
-        if (home.peers.returns() != returnsSeen) {
-            returnsSeen = home.peers.returns();
-            thoroughUntilMillis = home.nowMillis() + THOROUGH_MILLIS;
         }
         boolean thorough = home.nowMillis() < thoroughUntilMillis;
         var scan = new StateScan(
@@ -69,5 +67,6 @@ final class AntiEntropyScanner {
     private void finish() {
         shards.tell(shard -> shard.antiEntropy().endSweep());
         dueMillis = home.nowMillis() + PASS_PAUSE_MILLIS;
+        earliestMillis = home.nowMillis() + (long) (PAUSE_WHEN_LATE_MILLIS * (home.peers.slowness() - 1));
     }
 }

@@ -6,7 +6,6 @@ import io.streamlift.node.pacing.WaveOutlook;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.protocol.cluster.ClusterView;
-import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +121,7 @@ final class JobPoller {
                 found.accept(List.of());
                 return;
             }
-            home.host.ask(
+            ask(
                     new NodeRequest.FindWork(
                             home.self(), job.id(), null, PAGE, avoided, streams, firstPass, stragglers),
                     reply -> found.accept(listed && reply instanceof RegistryReply.Work work ? work.items() : null));
@@ -134,11 +134,22 @@ final class JobPoller {
             } else if (listed && !asking && !atEnd) {
                 asking = true;
                 int page = isUnhurried() ? UNHURRIED_PAGE : PAGE;
-                home.host.ask(
+                ask(
                         new NodeRequest.FindWork(
                                 home.self(), job.id(), after, page, avoided, List.of(), firstPass, stragglers),
                         this::take);
             }
+        }
+
+        /** A node may return while the answer is on its way. */
+        void ask(NodeRequest.FindWork question, Consumer<RegistryReply> answered) {
+            long askedAt = returned.viewVersion();
+            home.host.ask(
+                    question,
+                    reply -> answered.accept(
+                            job.kind() == Job.Kind.REPAIR && reply instanceof RegistryReply.Work work
+                                    ? returned.withoutNeedless(work, askedAt)
+                                    : reply));
         }
 
         void take(RegistryReply reply) {
@@ -206,6 +217,7 @@ final class JobPoller {
     private final Shards shards;
     private final ShardContext home;
     private final Advice advice;
+    private final ReturnedNodes returned;
     private final Map<Long, Puller> pullers = new LinkedHashMap<>();
     private final WaveSchedule schedule = new WaveSchedule();
     private List<Long> hurried = List.of();
@@ -216,7 +228,6 @@ final class JobPoller {
     private int openForRepair = Job.NO_LIMIT;
     private boolean hadWaves;
     private boolean inMaintenance;
-    private ClusterView lastView;
     private boolean hadRepairs;
     private long repairBeganMillis;
 
@@ -224,7 +235,7 @@ final class JobPoller {
         this.shards = shards;
         this.home = shards.home();
         advice = shards.get(0).advice();
-        lastView = home.membership.view();
+        returned = new ReturnedNodes(home.membership.view());
     }
 
     /** Takes the jobs of a heartbeat's answer, and the node's view, which may be one answer older. */
@@ -236,11 +247,12 @@ final class JobPoller {
         }
         List<Job> jobs =
                 listed.stream().filter(job -> job.kind() != Job.Kind.HAND_OVER).toList();
-        // A repair that waits here may no longer be needed, though others are. So the job begins afresh.
-        boolean repairsMayBeStale = hasAnyReturned(view);
+        Predicate<WorkItem> needless = returned.update(view);
+        if (needless != null && hadRepairs) {
+            shards.tell(shard -> shard.moveScheduler().cancelWaitingRepairs(needless));
+        }
         for (Puller puller : List.copyOf(pullers.values())) {
-            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())
-                    || (repairsMayBeStale && puller.job.kind() == Job.Kind.REPAIR)) {
+            if (jobs.stream().noneMatch(job -> job.id() == puller.job.id() && job.kind() == puller.job.kind())) {
                 puller.listed = false;
                 pullers.remove(puller.job.id());
                 shards.tell(shard -> shard.moveScheduler().cancelWaiting(puller.job));
@@ -260,16 +272,6 @@ final class JobPoller {
                 puller.start();
             }
         }
-    }
-
-    private boolean hasAnyReturned(ClusterView view) {
-        ClusterView before = lastView;
-        lastView = view;
-        return before.version() != view.version()
-                && view.nodes().stream().anyMatch(node -> {
-                    NodeInfo was = before.node(node.id());
-                    return node.state() == NodeInfo.State.UP && was != null && was.state() == NodeInfo.State.DOWN;
-                });
     }
 
     private void gatherAvoided(Runnable then) {

@@ -12,6 +12,7 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.WorkItem;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the moves of one shard's streams as the pacer and {@link OpenMoves} allow. */
@@ -119,6 +121,19 @@ public final class MoveScheduler {
             if (route.urgent() ? job.kind() == Job.Kind.REPAIR : route.cappedBy() == job.id()) {
                 release(route);
             }
+        }
+    }
+
+    /** Forgets those of a repair's moves that have not begun and are no longer needed. The others keep their places. */
+    public void cancelWaitingRepairs(Predicate<WorkItem> needless) {
+        List<MoveTask> cancelled = new ArrayList<>();
+        queues.values()
+                .forEach(queue ->
+                        queue.removeIf(task -> task.urgent() && needless.test(task.item()) && cancelled.add(task)));
+        queues.values().removeIf(Queue::isEmpty);
+        for (MoveTask task : cancelled) {
+            dequeued(task);
+            task.done().run();
         }
     }
 

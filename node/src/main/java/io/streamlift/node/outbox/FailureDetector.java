@@ -11,10 +11,15 @@ import io.streamlift.node.stats.Stats;
  *
  * <p>Long before that it is <em>silent</em>: it has sent no frame for about 200 ms, and has owed a pong for the last half of them.
  * That takes next to no more pings, and permits only takeovers. {@link PeerHealth} judges the peers that are not down.
+ *
+ * <p>False alarms put off the verdict "down", by {@link Slowness}. They do not put off takeovers, since a peer whose pong is overdue is silent
+ * whatever else it sends.
  */
 final class FailureDetector {
-    static final long PING_MILLIS = 150;
-    static final long DOWN_AFTER_MILLIS = 600;
+    static final long PING_MILLIS = PingPace.SHORTEST_MILLIS;
+
+    /** Among healthy machines a peer is down once it has owed a pong for this long. */
+    static final long OVERDUE_MILLIS = Slowness.LEAST_MILLIS;
 
     /** The least {@link io.streamlift.protocol.Patience}. */
     static final long SILENT_AFTER_MILLIS = 100;
@@ -40,23 +45,16 @@ final class FailureDetector {
     /** What each pong keeps of the slowest answer before it. Half is forgotten in a second. */
     private static final double ANSWER_DECAY = 0.9;
 
-    /**
-     * Repair scatters a node's streams over many peers, and pinging a hundred can take all of a small machine. Those that it has no dealings
-     * with therefore share the pings of this many. A ping that goes unanswered is repeated as soon as any other.
-     */
-    private static final int RESTING_PEERS_AT_FULL_PACE = 24;
-
-    private static final long LONGEST_REST_MILLIS = 1_000;
-
     private final PeerTable table;
     private final PeerOutbox outbox;
     private final Membership membership;
     private final Turn turn;
     private final Stats stats;
     private final int shard;
+    private final Slowness slowness = new Slowness();
+    private final PingPace pace = new PingPace();
     private long timeQuestion;
     private long returns;
-    private long restMillis = PING_MILLIS;
 
     FailureDetector(PeerTable table, PeerOutbox outbox, Membership membership, Turn turn, Stats stats, int shard) {
         this.table = table;
@@ -71,7 +69,12 @@ final class FailureDetector {
         return returns;
     }
 
+    Slowness slowness() {
+        return slowness;
+    }
+
     void noteReturn(Peer peer) {
+        peer.returnedAt = table.awakeMillis;
         peer.lastReturn = ++returns;
         peer.missedEvents = false;
     }
@@ -87,30 +90,30 @@ final class FailureDetector {
 
     void tick(long elapsedMillis) {
         table.awakeMillis += elapsedMillis;
-        int resting = 0;
+        slowness.tick(elapsedMillis);
+        int live = 0;
+        int down = 0;
         for (Peer peer : table.all()) {
             if (membership.view().isRetired(peer.id)) {
                 lose(peer);
             } else if (peer.down || table.awakeMillis < peer.watchedUntil) {
-                ping(peer, PING_MILLIS);
+                ping(peer);
                 listen(peer, elapsedMillis);
-            } else if (table.awakeMillis < peer.soughtUntil) {
-                resting++;
-                ping(peer, peer.unansweredSince < 0 ? restMillis : PING_MILLIS);
-                listen(peer, elapsedMillis);
+                live += peer.down ? 0 : 1;
+                down += peer.down ? 1 : 0;
             } else {
                 peer.unansweredSince = -1;
                 peer.silent = false;
                 peer.stalls.unwatched();
             }
         }
-        restMillis = Math.clamp(PING_MILLIS * resting / RESTING_PEERS_AT_FULL_PACE, PING_MILLIS, LONGEST_REST_MILLIS);
+        pace.set(live, down, slowness.factor());
     }
 
     /** Any frame of the peer's has arrived. */
     void heard(Peer peer) {
         long waitedMillis = Math.min(owedMillis(peer), table.awakeMillis - peer.frameAt);
-        if (waitedMillis > 0 && peer.everAnswered && !peer.down) {
+        if (waitedMillis > 0 && waitedMillis <= OVERDUE_MILLIS && peer.everAnswered && !peer.down) {
             peer.patience.heardAfter(waitedMillis);
             if (peer.silent) {
                 peer.patience.falseAlarmAfter(waitedMillis);
@@ -120,7 +123,7 @@ final class FailureDetector {
             }
         }
         peer.frameAt = table.awakeMillis;
-        peer.silent = false;
+        peer.silent = isOverdue(peer);
     }
 
     /**
@@ -130,7 +133,7 @@ final class FailureDetector {
     private void doubtSilencesLike(Peer stalled) {
         for (Peer peer : table.all()) {
             if (peer.frameAt >= stalled.frameAt - PING_MILLIS) {
-                peer.silent = false;
+                peer.silent = isOverdue(peer);
                 peer.doubtedAt = table.awakeMillis;
             }
         }
@@ -150,7 +153,12 @@ final class FailureDetector {
         peer.heardAt = table.awakeMillis;
         peer.everAnswered = true;
         peer.stalls.answered(roundTripMillis, table.awakeMillis);
+        if (peer.unansweredSince >= 0 && !peer.linkBroke) {
+            slowness.answered(peer.unansweredSince, table.awakeMillis);
+        }
         peer.unansweredSince = -1;
+        peer.linkBroke = false;
+        peer.silent = false;
         if (peer.down && !membership.view().isRetired(node)) {
             peer.down = false;
             peer.changedAt = table.awakeMillis;
@@ -169,7 +177,13 @@ final class FailureDetector {
         }
     }
 
-    void lose(Peer peer) {
+    /** However soon the peer is back, that was no false alarm. */
+    void linkBroke(Peer peer) {
+        peer.linkBroke = true;
+        lose(peer);
+    }
+
+    private void lose(Peer peer) {
         if (!peer.down) {
             peer.down = true;
             peer.silent = false;
@@ -183,7 +197,11 @@ final class FailureDetector {
         long silentMillis = Math.min(
                 owedMillis(peer),
                 table.awakeMillis - Math.max(peer.frameAt + QUIET_BEFORE_PING_MILLIS, peer.doubtedAt));
-        peer.silent = silentMillis >= peer.patience.millis() && peer.everAnswered && !peer.down;
+        peer.silent = (silentMillis >= peer.patience.millis() && peer.everAnswered && !peer.down) || isOverdue(peer);
+    }
+
+    private boolean isOverdue(Peer peer) {
+        return !peer.down && owedMillis(peer) >= OVERDUE_MILLIS;
     }
 
     private long owedMillis(Peer peer) {
@@ -195,20 +213,21 @@ final class FailureDetector {
         return peer.wasBusy && peer.unansweredSince < 0 && table.awakeMillis - peer.frameAt >= QUIET_BEFORE_PING_MILLIS;
     }
 
-    private void ping(Peer peer, long gapMillis) {
+    private void ping(Peer peer) {
         if (peer.down || owedMillis(peer) >= Stalls.LEAST_MILLIS) {
             peer.stalls.stalled(table.awakeMillis);
         }
-        if (owedMillis(peer) >= DOWN_AFTER_MILLIS) {
+        if (owedMillis(peer) >= slowness.downAfterMillis()) {
             lose(peer);
         }
         if (peer.down && table.awakeMillis - Math.max(peer.changedAt, peer.redialledAt) >= REDIAL_MILLIS) {
             peer.redialledAt = table.awakeMillis;
             outbox.redial(peer.id);
         }
-        if (table.awakeMillis - peer.pingedAt >= gapMillis || hasFallenQuiet(peer)) {
+        if (table.awakeMillis - peer.pingedAt >= pace.gapMillis(peer) || hasFallenQuiet(peer)) {
             peer.pingedAt = table.awakeMillis;
             peer.wasBusy = false;
+            peer.askedAbout = false;
             if (peer.unansweredSince < 0) {
                 peer.unansweredSince = table.awakeMillis;
             }

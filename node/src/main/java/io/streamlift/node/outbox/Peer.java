@@ -33,8 +33,11 @@ final class Peer implements PacketLossDetector.Link {
     final Patience patience = new Patience(FailureDetector.SILENT_AFTER_MILLIS);
     long watchedUntil;
 
-    /** The same, where only the registry has asked for it. The peer then rests, unless it is down. */
-    long soughtUntil;
+    /** Whether anyone has needed to know, since its last ping, that it is alive. */
+    boolean askedAbout;
+
+    /** Whether its connection has broken since its last pong. */
+    boolean linkBroke;
 
     /** When its last frame came, and its last pong. */
     long frameAt;
@@ -62,6 +65,8 @@ final class Peer implements PacketLossDetector.Link {
 
     /** The value of {@link Peers#returns} when it last came back. */
     long lastReturn;
+
+    long returnedAt = -WATCH_MILLIS;
 
     /** The node through which it was last heard from, and when. See {@link PeerRelays}. */
     int relay = NodeList.NOBODY;

@@ -192,7 +192,7 @@ public final class PeerHealth {
     }
 
     private boolean isFreshlyMissed(Peer peer) {
-        return peer.silent || (peer.down && table.awakeMillis - peer.changedAt < FailureDetector.DOWN_AFTER_MILLIS);
+        return peer.silent || (peer.down && table.awakeMillis - peer.changedAt < FailureDetector.OVERDUE_MILLIS);
     }
 
     /**

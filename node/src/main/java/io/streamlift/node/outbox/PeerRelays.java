@@ -103,7 +103,7 @@ public final class PeerRelays {
 
     boolean carries(Peer peer) {
         return peer.down
-                && table.awakeMillis - peer.relayHeardAt < FailureDetector.DOWN_AFTER_MILLIS
+                && table.awakeMillis - peer.relayHeardAt < FailureDetector.OVERDUE_MILLIS
                 && !table.watched(peer.relay).down;
     }
 

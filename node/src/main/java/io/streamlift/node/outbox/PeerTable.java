@@ -43,6 +43,7 @@ final class PeerTable {
     Peer watched(int node) {
         Peer peer = get(node);
         peer.watchedUntil = awakeMillis + Peer.WATCH_MILLIS;
+        peer.askedAbout = true;
         return peer;
     }
 

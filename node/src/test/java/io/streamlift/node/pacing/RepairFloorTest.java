@@ -1,7 +1,10 @@
 package io.streamlift.node.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.streamlift.protocol.registry.Fitness;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +28,40 @@ class RepairFloorTest {
     void bytesGetNoMoreForIt(int streams, int bytesEach) {
         assertThat(secondsToRepair(streams, bytesEach))
                 .isGreaterThanOrEqualTo((int) ((long) streams * bytesEach / FLOOR_BYTES));
+    }
+
+    @Test
+    void aRepairThatHasFallenBehindIsNotHurried() {
+        floor.expect(30_000, 0);
+        int atFirst = startsInASecond();
+
+        floor.expect(29_000, 60_000);
+
+        assertThat(startsInASecond()).isBetween(atFirst, atFirst * 5 / 4);
+    }
+
+    @Test
+    void itEasesOnlyOnANodeThatIsLateItself() {
+        floor.expect(92_000, 0);
+        int usual = startsInASecond();
+
+        floor.easeFor(Fitness.FIT, 4);
+        assertThat(startsInASecond()).isCloseTo(usual, withinPercentage(3));
+        floor.easeFor(Fitness.BUSY, 4);
+        assertThat(startsInASecond()).isCloseTo(usual / 4, withinPercentage(3));
+        floor.easeFor(Fitness.SLOW, 1);
+        assertThat(startsInASecond()).isBetween(800, 900);
+    }
+
+    private int startsInASecond() {
+        int starts = 0;
+        for (int millis = 0; millis < 1_000; millis += STEP_MILLIS) {
+            floor.refill(STEP_MILLIS * 1_000_000L);
+            for (; floor.isOpen(); starts++) {
+                floor.spend(Cost.START);
+            }
+        }
+        return starts;
     }
 
     private int secondsToRepair(int streams, int bytesEach) {

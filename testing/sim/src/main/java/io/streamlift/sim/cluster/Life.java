@@ -51,6 +51,7 @@ final class Life implements Node.Listener {
         this.world = machine.cluster.world();
         this.rebuilds = machine.cluster.registry().rebuilds();
         this.process = new SimProcess(world, machine.dice.fork(), this::escaped);
+        process.slowDown(machine.slowdown());
         this.input = process.newLoop();
         this.registryPath = new RegistryPath(machine);
         List<Host> hosts = new ArrayList<>();

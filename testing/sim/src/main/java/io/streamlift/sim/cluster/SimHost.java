@@ -118,6 +118,11 @@ final class SimHost implements Host {
         if (request instanceof NodeRequest.Boot boot) {
             machine.directory = boot.token();
         }
+        if (request instanceof NodeRequest.FindWork find
+                && find.after() == null
+                && find.only().isEmpty()) {
+            cluster.count("passes_over_jobs");
+        }
         Question question = new Question(request, reply);
         loop.schedule(REGISTRY_PATIENCE_MILLIS, () -> question.answer(new RegistryReply.Unavailable("timed out")));
         life.registryPath.carry(loop, back -> {

@@ -71,6 +71,7 @@ public final class SimNode implements CopyHolder {
     private final SimDisk disk;
     private final SimSavedCopies savedCopies;
     private @Nullable Life life;
+    private int slowdown = 1;
     private boolean powered = true;
     private int copiedInHeal = -1;
     private boolean wanted;
@@ -180,6 +181,19 @@ public final class SimNode implements CopyHolder {
             world.note(this, "is stopped " + Math.round(100 * share) + "% of the time, for " + stop.toMillis() + " ms");
             life.process.stutter(stop, share);
         }
+    }
+
+    /** See {@link SimProcess#slowDown}. It lasts through restarts, and no healing ends it. */
+    public void staySlow(int times) {
+        world.note(this, "stays " + times + " times as slow");
+        slowdown = times;
+        if (life != null) {
+            life.process.slowDown(times);
+        }
+    }
+
+    int slowdown() {
+        return slowdown;
     }
 
     public void stopStuttering() {

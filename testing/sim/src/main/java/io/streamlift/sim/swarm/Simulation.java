@@ -164,6 +164,9 @@ public final class Simulation {
             SlowFlushes.play(cluster, dice);
         }
         vouches.breakOffACatchUpSometimes(operator);
+        if (!hardships.rot() && slowMachines.staySlowSometimes()) {
+            rageAndHeal.run();
+        }
     }
 
     private static boolean canReplicateLargeAppends(SimulatedCluster cluster, Mix mix) {

@@ -8,10 +8,17 @@ import java.util.List;
 
 /**
  * In some seeds, nodes become slow before each storm, and others become slow or recover in it. A slow node is stopped for
- * milliseconds at a time, or now and then for about as long as a takeover waits.
+ * milliseconds at a time, or now and then for about as long as a takeover waits. Healing ends that. Some seeds end with a storm on nodes that stay slow, and must recover all the same.
  */
 final class SlowMachines {
     private static final double SHARE_OF_SEEDS = 0.15;
+
+    private static final double SHARE_THAT_STAYS_SLOW = 0.1;
+
+    /** A task then takes from a fifth of a millisecond to two. */
+    private static final int LEAST_SLOWDOWN = 20;
+
+    private static final int MOST_SLOWDOWN = 200;
 
     /** Long enough for a node that has just started to be demoted. */
     private static final int LONGEST_LEAD_SECONDS = 45;
@@ -53,6 +60,18 @@ final class SlowMachines {
         if (active && dice.chance(0.5)) {
             new DemotionDrill(cluster, dice).play();
         }
+    }
+
+    /** In some seeds, slows one node or all for the rest of the seed, and says whether it did. */
+    boolean staySlowSometimes() {
+        if (!dice.chance(SHARE_THAT_STAYS_SLOW)) {
+            return false;
+        }
+        cluster.count("lasting_slowdowns");
+        for (SimNode node : dice.some(dice.chance(0.25) ? 1 : cluster.nodes().size(), cluster.nodes())) {
+            node.staySlow((int) dice.spread(LEAST_SLOWDOWN, MOST_SLOWDOWN));
+        }
+        return true;
     }
 
     private void slow(SimNode node) {

@@ -45,6 +45,7 @@ class SeedsTest {
                         "sim_relayed_registry_requests",
                         "sim_late_answer_drills",
                         "sim_rot_drills",
+                        "sim_lasting_slowdowns",
                         "sim_forced_recoveries",
                         "records_in_doubt_fenced",
                         "sim_retention_answers",
