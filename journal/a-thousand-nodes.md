@@ -45,3 +45,8 @@ Each node then lost three peers a second. The streams that stopped, as far as th
 
 - **That a quarter of a core would do**, since a node at rest had used 5%. The machines were 97% busy in the wave.
 - **That the end of the run could read every stream with `export`.** Twenty of them, beside the repair, read 200 streams a second in all, and added to the overload that the last check then met.
+
+## The second run
+
+**The questions.** Now that [lateness makes no more work](lateness-makes-no-work.md), do the same 1,000 starved nodes end their wave, and repair the loss of a machine under load? If a stream stays unavailable, why?
+Forty-eight nodes on one machine did not show the first run's failure, so only the same 30 machines can say.

@@ -63,7 +63,7 @@ final class Stragglers {
 
     private void judge(int node, Target target) {
         long now = shard.nowMillis();
-        boolean alive = shard.peers.isAlive(node);
+        boolean alive = shard.peers.answersInTime(node);
         boolean lost = target.alive && !alive;
         boolean fails = (lost && isRecent(target.lostMillis)) || shard.peers.health.isSlow(node);
         target.failedMillis = fails ? now : target.failedMillis;

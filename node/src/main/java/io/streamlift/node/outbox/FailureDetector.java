@@ -200,7 +200,7 @@ final class FailureDetector {
         peer.silent = (silentMillis >= peer.patience.millis() && peer.everAnswered && !peer.down) || isOverdue(peer);
     }
 
-    private boolean isOverdue(Peer peer) {
+    boolean isOverdue(Peer peer) {
         return !peer.down && owedMillis(peer) >= OVERDUE_MILLIS;
     }
 

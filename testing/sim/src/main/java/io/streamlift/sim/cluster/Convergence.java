@@ -192,7 +192,8 @@ final class Convergence {
                 copies.put(stream, asked);
             }
         }
-        cluster.runFor(FIRST_LOOK);
+        boolean anyStaysSlow = cluster.nodes().stream().anyMatch(node -> node.slowdown() > 1);
+        cluster.runFor(anyStaysSlow ? SLOWEST_LOOK : FIRST_LOOK);
         return copies.entrySet().stream()
                 .flatMap(entry -> difference(entry.getKey(), entry.getValue()).stream())
                 .findFirst();

@@ -163,8 +163,8 @@ public final class Simulation {
         if (dice.chance(SHARE_WITH_SLOW_FLUSHES) && !hardships.rot() && canReplicateLargeAppends(cluster, mix)) {
             SlowFlushes.play(cluster, dice);
         }
-        vouches.breakOffACatchUpSometimes(operator);
-        if (!hardships.rot() && slowMachines.staySlowSometimes()) {
+        boolean brokeOff = vouches.breakOffACatchUpSometimes(operator);
+        if (!brokeOff && !hardships.rot() && slowMachines.staySlowSometimes()) {
             rageAndHeal.run();
         }
     }

@@ -93,8 +93,8 @@ final class Vouches {
         }
     }
 
-    /** It may retire several nodes, so nothing follows it. Only at factor 5 can a majority of those that stay lack an event. */
-    void breakOffACatchUpSometimes(Operator operator) {
+    /** It may retire several nodes, so nothing follows it, and it says whether it was played. Only at factor 5 can a majority of those that stay lack an event. */
+    boolean breakOffACatchUpSometimes(Operator operator) {
         if (dice.chance(mix.maxFactor() == Limits.MAX_FACTOR ? 0.6 : 0.1)
                 && mix.maxFactor() >= 3
                 && !cluster.hasLatentDamage()) {
@@ -103,7 +103,9 @@ final class Vouches {
             if (operator.recoverSome()) {
                 cluster.healAndVerify();
             }
+            return true;
         }
+        return false;
     }
 
     /** Returns the streams that can then exclude a member. A vouch at factor 1 has other rules, and at factor 2 no stream can do without one. */

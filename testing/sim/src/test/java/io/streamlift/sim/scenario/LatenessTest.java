@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,7 +47,7 @@ class LatenessTest {
         assertThat(append).isCompletedWithValue(SimClient.Outcome.STORED);
 
         cluster.node("a").resume();
-        cluster.runFor(ofSeconds(180));
+        cluster.runFor(ofMinutes(3));
         stream.appendAndAwaitAck("much later");
         long lost = count("peers_lost");
         stall("c", 1, stream);
