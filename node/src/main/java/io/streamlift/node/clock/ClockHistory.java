@@ -75,6 +75,9 @@ public record ClockHistory(long originMillis, long resumedMillis, List<Downtime>
         if (markedMillis == Births.UNKNOWN) {
             return Math.min(stampMillis, startedMillis());
         }
+        if (downtimes.isEmpty()) {
+            return markedMillis;
+        }
         Births.Mark mark = births.markAt(position);
         long birth = markedMillis;
         for (Downtime downtime : downtimes) {

@@ -89,7 +89,7 @@ public final class LeaderTerm implements Commits.Log {
         this.listener = listener;
         group = Group.of(replica.record(), ballot);
         members = new ProgressTracker(shard, replica.record(), ballot.joint());
-        pieces = new SliceReader(shard, replica);
+        pieces = new SliceReader(shard, replica, members);
         own = members.own;
         standsAlone = shard.soleMember.standsAlone(replica.record(), ballot);
         // A row may hand over entries that are still being flushed.

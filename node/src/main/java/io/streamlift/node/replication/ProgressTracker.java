@@ -63,6 +63,15 @@ public final class ProgressTracker {
         return logSender == null ? 0 : logSender.sentPosition();
     }
 
+    /** The lowest position up to which any live member has been sent the log. */
+    long leastSent() {
+        long least = Long.MAX_VALUE;
+        for (LogSender logSender : logSenders) {
+            least = shard.peers.isAlive(logSender.member.node) ? Math.min(least, logSender.sentPosition()) : least;
+        }
+        return least;
+    }
+
     /** For how long nothing that the member lacks has had to wait for the pacer. */
     public long unpacedMillis(int node) {
         LogSender logSender = shipperTo(node);

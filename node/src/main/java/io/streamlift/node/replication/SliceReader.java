@@ -11,11 +11,17 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the log for all the members of a term. Sync nodes want the same pieces at about the same time, so they share. */
+/**
+ * Reads the log for all the members of a term. Sync nodes want the same pieces, a grant or two apart. So a piece of history is kept
+ * until each of them has been sent it, and is read and checked only once.
+ */
 final class SliceReader {
     private final ReplicationContext shard;
     private final Replica replica;
-    private final SharedPieces.Key key = new SharedPieces.Key();
+    private final ProgressTracker members;
+
+    /** Null until a piece is first kept, which most terms never do. */
+    private SharedPieces.@Nullable Reader kept;
 
     /** The latest read that the disk has begun and not finished. */
     private @Nullable Reading open;
@@ -25,17 +31,19 @@ final class SliceReader {
 
     private @Nullable LogSlice lastOfPass;
 
+    private boolean isReleased;
+
     private record Reading(Point after, List<Consumer<@Nullable LogSlice>> waiting) {}
 
-    SliceReader(ReplicationContext shard, Replica replica) {
+    SliceReader(ReplicationContext shard, Replica replica, ProgressTracker members) {
         this.shard = shard;
+        this.members = members;
         this.replica = replica;
     }
 
     /** As {@link LogReader#slice}. */
     void read(Point after, boolean background, BooleanSupplier stillWanted, Consumer<@Nullable LogSlice> done) {
         if (after.position() >= replica.log().memoryStart()) {
-            release();
             readFromMemory(after, stillWanted, done);
             return;
         }
@@ -51,10 +59,12 @@ final class SliceReader {
         };
         shard.history.slice(replica, after, background, begins, slice -> {
             open = reading.equals(open) ? null : open;
-            if (slice != null) {
-                shard.sharedPieces.keep(key, slice);
-            }
             reading.waiting().forEach(each -> each.accept(slice));
+            dropPassed();
+            if (slice != null && !isReleased && members.leastSent() <= after.position()) {
+                kept = kept == null ? new SharedPieces.Reader() : kept;
+                shard.sharedPieces.keep(kept, slice);
+            }
         });
     }
 
@@ -78,9 +88,16 @@ final class SliceReader {
         }
     }
 
-    /** Lets go of the last piece. */
+    /** Lets go of all pieces, for good. */
     void release() {
-        shard.sharedPieces.drop(key);
+        isReleased = true;
+        dropPassed();
+    }
+
+    private void dropPassed() {
+        if (kept != null) {
+            shard.sharedPieces.dropBefore(kept, isReleased ? Long.MAX_VALUE : members.leastSent());
+        }
     }
 
     /** Gives a piece that has been read or is being read, and says whether there was one. */
@@ -89,10 +106,16 @@ final class SliceReader {
             open.waiting().add(done);
             return true;
         }
-        LogSlice kept = shard.sharedPieces.get(key, after);
-        if (kept != null) {
-            done.accept(kept);
+        LogSlice piece = kept == null ? null : shard.sharedPieces.get(kept, after);
+        // The births of events that have been trimmed since are no longer known.
+        if (piece == null || after.position() + piece.gap() < replica.log().floor()) {
+            return false;
         }
-        return kept != null;
+        // As from the disk, a member gets one piece a turn. Otherwise appends would wait for its whole grant.
+        shard.host.execute(() -> {
+            done.accept(piece);
+            dropPassed();
+        });
+        return true;
     }
 }

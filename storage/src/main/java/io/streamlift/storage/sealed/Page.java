@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class Page {
     private static final int MAX_FETCH_BYTES = 256 << 10;
 
+    /** ZGC takes a larger array from a page of another size. */
+    private static final int MAX_SCRATCH_BYTES = 240 << 10;
+
+    /** Each thread's buffer for extents. Their chunks are copied out of it, so a page leaves half as much garbage. */
+    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[0]);
+
     private final ChunkFinder finder;
     private final long from;
     private final long toExclusive;
@@ -140,13 +146,23 @@ final class Page {
         }
     }
 
-    /** Null if the disk refuses, in which case only some of the chunks may be affected. */
+    /** Valid until this thread's next call. Null if the disk refuses, in which case only some of the chunks may be affected. */
     private static byte @Nullable [] readTogether(Entry lowest, Entry highest) {
+        int bytes = spanBytes(lowest, highest);
+        byte[] extents = bytes > MAX_SCRATCH_BYTES ? new byte[bytes] : scratchFor(bytes);
         try {
-            return lowest.read(spanBytes(lowest, highest));
+            lowest.readInto(extents, bytes);
+            return extents;
         } catch (UnreadableException e) {
             return null;
         }
+    }
+
+    private static byte[] scratchFor(int bytes) {
+        if (SCRATCH.get().length < bytes) {
+            SCRATCH.set(new byte[Math.min(MAX_SCRATCH_BYTES, bytes + bytes / 2)]);
+        }
+        return SCRATCH.get();
     }
 
     private void take(Chunk chunk, int bytes) {

@@ -159,13 +159,11 @@ public final class Entry {
     }
 
     /** Reads this many bytes from the start of its extent on, unchecked. */
-    public byte[] read(int size) {
-        byte[] extents = new byte[size];
+    public void readInto(byte[] extents, int size) {
         table.read(offset, extents, size);
-        return extents;
     }
 
-    /** Says that {@link #read} is about to be called. */
+    /** Says that {@link #readInto} is about to be called. */
     public void prefetch(int size) {
         table.prefetch(offset, size);
     }
@@ -219,7 +217,8 @@ public final class Entry {
     /** Null if the extent is damaged. One wrong read does not show that, since the file may be sound. */
     byte @Nullable [] extent() {
         for (int attempt = 0; attempt < READS_BEFORE_DAMAGE; attempt++) {
-            byte[] extent = read(extentBytes);
+            byte[] extent = new byte[extentBytes];
+            readInto(extent, extentBytes);
             if (isIntact(extent, 0)) {
                 return extent;
             }

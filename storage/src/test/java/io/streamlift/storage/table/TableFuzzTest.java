@@ -108,7 +108,8 @@ class TableFuzzTest {
             run.cutOf(NAME);
             MergedCursor cursor = new MergedCursor(List.of(run), new byte[0], false, 0);
             for (Entry entry = cursor.entry(); entry != null; entry = cursor.next()) {
-                assertThat(entry.read(entry.extentBytes())).hasSizeLessThanOrEqualTo(VALUE_BYTES);
+                assertThat(entry.extentBytes()).isLessThanOrEqualTo(VALUE_BYTES);
+                entry.readInto(new byte[VALUE_BYTES], entry.extentBytes());
                 byte[] value = entry.value();
                 assertThat(value == null || value.length == entry.length()).isTrue();
             }

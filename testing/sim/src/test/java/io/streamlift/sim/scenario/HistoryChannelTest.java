@@ -112,6 +112,19 @@ class HistoryChannelTest {
     }
 
     @Test
+    void eachPieceIsReadOnceForAllTargetsThoughOneLagsBehind() {
+        SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c", "d");
+        SimStream stream = longStreamOnA(cluster);
+        cluster.node("d").disk().slowTo(ofMillis(20), ofMillis(40));
+
+        stream.moveAndAwaitSettled("b", "c", "d");
+
+        assertThat(cluster.node("a").stats()).containsEntry("pieces_from_history_total", pieces.size() / 3L);
+        assertThat(stream.readAll()).isEqualTo(appended);
+        cluster.healAndVerify();
+    }
+
+    @Test
     void aHotStreamWaitsForOneSpillOnly() {
         SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
         SimStream stream = longStreamOnA(cluster);
