@@ -79,6 +79,17 @@ public record Ballot(int epoch, boolean joint, int term, int node, int boot) imp
         return node != other.node ? Integer.compare(node, other.node) : Integer.compare(boot, other.boot);
     }
 
+    /** The generated one goes through method handles, which are slow until they are optimized, and a wave begins in such code. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Ballot ballot && compareTo(ballot) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return (((epoch * 31 + Boolean.hashCode(joint)) * 31 + term) * 31 + node) * 31 + boot;
+    }
+
     @Override
     public String toString() {
         return "e" + epoch + (joint ? "j" : "t") + term + "n" + node + "b" + boot;

@@ -63,6 +63,17 @@ public record Point(Ballot ballot, long position) implements Comparable<Point> {
         return byBallot != 0 ? byBallot : Long.compare(position, other.position);
     }
 
+    /** Written out for the same reason as {@link Ballot#equals}. */
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Point point && position == point.position && ballot.equals(point.ballot);
+    }
+
+    @Override
+    public int hashCode() {
+        return ballot.hashCode() * 31 + Long.hashCode(position);
+    }
+
     @Override
     public String toString() {
         return ballot + "@" + position;

@@ -82,6 +82,6 @@ public final class SharedPieces {
     }
 
     private static long sizeOf(LogSlice piece) {
-        return OVERHEAD_BYTES + piece.sizeBytes();
+        return (long) OVERHEAD_BYTES + piece.sizeBytes();
     }
 }

@@ -97,10 +97,13 @@ public final class ProgressTracker {
     /** The disks of the members that hold the mark. */
     public List<DiskWatermark> witnesses() {
         own.journalPosition = shard.journal.durablePosition();
-        return all.stream()
-                .filter(member -> member.held != Progress.BEFORE_MARK)
-                .map(member -> new DiskWatermark(member.node, member.boot, member.journalPosition))
-                .toList();
+        List<DiskWatermark> witnesses = new ArrayList<>(all.size());
+        for (Progress member : all) {
+            if (member.held != Progress.BEFORE_MARK) {
+                witnesses.add(new DiskWatermark(member.node, member.boot, member.journalPosition));
+            }
+        }
+        return witnesses;
     }
 
     boolean votes(int node) {
