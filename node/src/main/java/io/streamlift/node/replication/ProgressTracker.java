@@ -63,6 +63,15 @@ public final class ProgressTracker {
         return logSender == null ? 0 : logSender.sentPosition();
     }
 
+    /** The lowest position up to which any live member has been sent the log. */
+    long leastSent() {
+        long least = Long.MAX_VALUE;
+        for (LogSender logSender : logSenders) {
+            least = shard.peers.isAlive(logSender.member.node) ? Math.min(least, logSender.sentPosition()) : least;
+        }
+        return least;
+    }
+
     /** For how long nothing that the member lacks has had to wait for the pacer. */
     public long unpacedMillis(int node) {
         LogSender logSender = shipperTo(node);
@@ -88,10 +97,13 @@ public final class ProgressTracker {
     /** The disks of the members that hold the mark. */
     public List<DiskWatermark> witnesses() {
         own.journalPosition = shard.journal.durablePosition();
-        return all.stream()
-                .filter(member -> member.held != Progress.BEFORE_MARK)
-                .map(member -> new DiskWatermark(member.node, member.boot, member.journalPosition))
-                .toList();
+        List<DiskWatermark> witnesses = new ArrayList<>(all.size());
+        for (Progress member : all) {
+            if (member.held != Progress.BEFORE_MARK) {
+                witnesses.add(new DiskWatermark(member.node, member.boot, member.journalPosition));
+            }
+        }
+        return witnesses;
     }
 
     boolean votes(int node) {
