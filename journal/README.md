@@ -76,6 +76,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [What a node with one core spends it on](one-core.md)
 - [Restarting, and failing over](restarting.md)
 - [Being fair to Kafka](kafka-tuning.md)
+- [Where the time goes at full size, in 0.4.0](full-size-of-0.4.0.md)
+- [Two loops on four cores](two-loops-on-four-cores.md)
 
 ## Storage
 
