@@ -42,6 +42,9 @@ final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
     private static final long REST_MILLIS = 50;
 
+    /** Whatever this member's own timeouts, since a follower may have the usual ones. */
+    private static final long BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(ElectionTimeouts.USUAL_MILLIS) / 4;
+
     /** {@code previous} is the index that the message continues from; {@code round} the latest begun before it left. */
     private record Sent(long previous, int entries, long round, CompletableFuture<byte[]> reply) {}
 
@@ -91,7 +94,7 @@ final class FollowerAppender extends LogAppenderBase {
                 try {
                     watchProgress();
                     step();
-                    var _ = wakeUps.tryAcquire(beatNanos() / 2, TimeUnit.NANOSECONDS);
+                    var _ = wakeUps.tryAcquire(BEAT_NANOS / 2, TimeUnit.NANOSECONDS);
                     wakeUps.drainPermits();
                 } catch (IOException | ExecutionException | RuntimeException e) {
                     recover(e);
@@ -205,11 +208,7 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     private boolean isHeartbeatDue() {
-        return !aligned || sentRound < rounds.latest() || System.nanoTime() - sentNanos >= beatNanos();
-    }
-
-    private long beatNanos() {
-        return getServer().properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS) / 4;
+        return !aligned || sentRound < rounds.latest() || System.nanoTime() - sentNanos >= BEAT_NANOS;
     }
 
     private Sent send(@Nullable TermIndex previous, List<LogEntryProto> entries) throws IOException {
@@ -310,7 +309,7 @@ final class FollowerAppender extends LogAppenderBase {
         CompletableFuture<Void> verified = machine.verify(snapshot);
         while (true) {
             try {
-                verified.get(beatNanos(), TimeUnit.NANOSECONDS);
+                verified.get(BEAT_NANOS, TimeUnit.NANOSECONDS);
                 return;
             } catch (TimeoutException stillReading) {
                 rounds.sawWork();

@@ -40,6 +40,7 @@ final class Inbox {
     private final RaftServer.Division division;
     private final RatisStateMachine machine;
     private final Transport transport;
+    private final ElectionTimeouts timeouts;
 
     /** The last trial vote that each candidate was granted, since a leader was last heard. Only the one thread uses it. */
     private final Map<ByteString, Trial> grantedTrials = new HashMap<>();
@@ -59,7 +60,8 @@ final class Inbox {
             new ArrayBlockingQueue<>(QUEUED_MESSAGES),
             Thread.ofPlatform().name("registry-raft-inbox").daemon().factory());
 
-    Inbox(RaftServer.Division division, RatisStateMachine machine, Transport transport) {
+    Inbox(RaftServer.Division division, RatisStateMachine machine, Transport transport, ElectionTimeouts timeouts) {
+        this.timeouts = timeouts;
         this.division = division;
         this.machine = machine;
         this.transport = transport;
@@ -117,6 +119,7 @@ final class Inbox {
             case APPEND, URGENT_APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
+                timeouts.heardLeader();
                 grantedTrials.clear();
                 if (request.getEntriesCount() > 0) {
                     machine.discardTransferUpTo(request.getLeaderTerm());
@@ -134,6 +137,7 @@ final class Inbox {
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.payload());
                 requireLeaderAllowed(request.getLeaderTerm());
+                timeouts.heardLeader();
                 yield CompletableFuture.completedFuture(writer.install(request));
             }
             case READ, COPY, HOLDS, COMMITTED -> throw new IOException("that is not Ratis's to answer");
@@ -158,6 +162,9 @@ final class Inbox {
         RequestVoteReplyProto reply = last != null && repeated
                 ? last.reply()
                 : server.requestVote(request).toBuilder().clearLastEntry().build();
+        if (!repeated && reply.getServerReply().getSuccess()) {
+            timeouts.grantedVote();
+        }
         if (request.getPreVote() && reply.getServerReply().getSuccess()) {
             grantedTrials.put(
                     candidate, new Trial(request.getCandidateTerm(), request.getCandidateLastEntry(), term, reply));

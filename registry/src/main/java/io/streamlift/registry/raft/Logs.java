@@ -50,13 +50,16 @@ final class Logs {
         List<LogEntryProto> entries = new ArrayList<>();
         long end = Math.min(log.getNextIndex(), first + BATCH_ENTRIES);
         int bytes = 0;
-        for (long index = first; index < end && bytes < BATCH_BYTES; index++) {
+        // The follower could not read ahead for more.
+        int prefetched = 0;
+        for (long index = first; index < end && bytes < BATCH_BYTES && prefetched < Pipeline.MOST_DEPTH; index++) {
             LogEntryProto entry = log.get(index);
             if (entry == null) {
                 throw new IOException("entry " + index + " has just been purged");
             }
             entries.add(entry);
             bytes += entry.getSerializedSize();
+            prefetched += Prefetcher.takes(entry.getStateMachineLogEntry().getLogData()) ? 1 : 0;
         }
         return entries;
     }

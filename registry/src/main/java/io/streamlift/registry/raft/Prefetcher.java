@@ -47,9 +47,13 @@ final class Prefetcher {
         threads.allowCoreThreadTimeOut(true);
     }
 
+    static boolean takes(ByteString command) {
+        return command.size() >= MIN_BYTES;
+    }
+
     /** Takes a command that is about to enter the log, and may never be committed. Any thread. */
     void expect(ByteString bytes) {
-        if (bytes.size() < MIN_BYTES) {
+        if (!takes(bytes)) {
             return;
         }
         FutureTask<Prepared> task = new FutureTask<>(() -> prepare(bytes));

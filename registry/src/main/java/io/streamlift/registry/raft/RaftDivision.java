@@ -20,12 +20,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -113,7 +115,11 @@ public final class RaftDivision implements AutoCloseable {
             stopServer();
             throw e;
         }
-        inbox = new Inbox(division, machine, transport);
+        ElectionTimeouts timeouts =
+                new ElectionTimeouts(division.properties(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        RatisInternals.setProperties(division, timeouts);
+        inbox = new Inbox(division, machine, transport, timeouts);
+        machine.keepLogWhile(this::isAnyMemberBehind);
     }
 
     /** Takes a message from another member. Fails if it is refused. */
@@ -273,11 +279,30 @@ public final class RaftDivision implements AutoCloseable {
                 settled == null ? List.of() : fromRatis(settled.getCurrentPeers()));
     }
 
-    /** Whether this leader has a follower that answers, and is far behind. One that does not answer is taken to be level. */
-    boolean hasStraggler() {
+    /**
+     * The next index of this leader's slowest follower, if that one is far behind and is catching up from the log. A slower leader would
+     * not hasten a snapshot.
+     */
+    OptionalLong stragglerIndex() {
+        long start = Math.max(1, division.getRaftLog().getStartIndex());
+        return indexesFarBehind().filter(index -> index >= start).min();
+    }
+
+    /** A follower that does not answer is taken to be level. */
+    private LongStream indexesFarBehind() {
         long[] next = division.getInfo().getFollowerNextIndices();
         long end = division.getRaftLog().getNextIndex();
-        return next != null && Arrays.stream(next).anyMatch(index -> end - index > Pipeline.STRAGGLING);
+        return next == null
+                ? LongStream.empty()
+                : Arrays.stream(next).filter(index -> end - index > Pipeline.STRAGGLING);
+    }
+
+    /** Every member knows of those that have no vote. Only the leader knows of voters that are silent or slow. */
+    private boolean isAnyMemberBehind() {
+        List<Peer> voters = voters();
+        return !voters.stream().map(Peer::name).toList().containsAll(machine.invitedMembers())
+                || indexesFarBehind().findAny().isPresent()
+                || (division.getInfo().isLeader() && !voters.stream().allMatch(this::hears));
     }
 
     /** Whether the peer is this leader, or has answered it lately. */

@@ -29,8 +29,8 @@ final class RaftTuning {
         RaftConfigKeys.Rpc.setType(properties, new TransportType());
 
         // With the default 150 to 300 ms and a saturated disk, a start could go 20 s without a leader.
-        Rpc.setTimeoutMin(properties, millis(500L * slowness));
-        Rpc.setTimeoutMax(properties, millis(1000L * slowness));
+        Rpc.setTimeoutMin(properties, millis((long) ElectionTimeouts.USUAL_MILLIS * slowness));
+        Rpc.setTimeoutMax(properties, millis(2L * ElectionTimeouts.USUAL_MILLIS * slowness));
         Rpc.setFirstElectionTimeoutMin(properties, millis(200L * slowness));
         Rpc.setFirstElectionTimeoutMax(properties, millis(800L * slowness));
 

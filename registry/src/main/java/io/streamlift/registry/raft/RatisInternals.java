@@ -2,6 +2,8 @@ package io.streamlift.registry.raft;
 
 import java.lang.reflect.Field;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
@@ -23,13 +25,26 @@ final class RatisInternals {
         return (AwaitToRun) field(log, "cacheEviction");
     }
 
+    /** Ratis offers no other way to change a timeout while it runs. */
+    static void setProperties(RaftServer.Division division, DivisionProperties properties) {
+        try {
+            declared(division, "divisionProperties").set(division, properties);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis keeps its timeouts elsewhere", e);
+        }
+    }
+
     private static Object field(Object owner, String name) {
         try {
-            Field field = owner.getClass().getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(owner);
+            return declared(owner, name).get(owner);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis has no " + name + " in " + owner.getClass(), e);
         }
+    }
+
+    private static Field declared(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -88,6 +89,9 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile boolean isAdmitted;
     private volatile @Nullable AwaitToRun cacheEvictor;
 
+    private volatile BooleanSupplier isAnyMemberBehind = () -> false;
+
+    private LogRetention retention = new LogRetention();
     private long reportedIndex = RaftLog.INVALID_LOG_INDEX;
 
     RatisStateMachine(
@@ -112,6 +116,15 @@ final class RatisStateMachine extends BaseStateMachine {
 
     LeaderEpochs history() {
         return state.history();
+    }
+
+    List<String> invitedMembers() {
+        return state.read(registry -> registry.invitedMembers()).orElse(List.of());
+    }
+
+    /** See {@link LogRetention}. */
+    void keepLogWhile(BooleanSupplier test) {
+        isAnyMemberBehind = test;
     }
 
     /** While a member is sent a snapshot, neither it nor the log after it may go. */
@@ -273,6 +286,7 @@ final class RatisStateMachine extends BaseStateMachine {
             throw e;
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        retention.applied(bytes.size());
         // Until this release has logged a command, the one before may be started again, and could not read a new
         // snapshot.
         if (!command.versions().equals(VersionRange.FIRST_RELEASE)) {
@@ -281,6 +295,7 @@ final class RatisStateMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(new Replies(replies));
     }
 
+    /** Ratis uses the answer only to purge its log. */
     @Override
     public long takeSnapshot() {
         SnapshotInfo latest = snapshots.getLatestSnapshot();
@@ -290,7 +305,7 @@ final class RatisStateMachine extends BaseStateMachine {
             return RaftLog.INVALID_LOG_INDEX;
         }
         reportedIndex = latest.getIndex();
-        return reportedIndex;
+        return retention.purgeIndexAfter(reportedIndex, snapshots.latestBytes(), isAnyMemberBehind.getAsBoolean());
     }
 
     /** Comes just before Ratis swaps in a snapshot from the leader. Closing waits for any checkpoint under way. */
@@ -390,6 +405,7 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     private void load() throws IOException {
+        retention = new LogRetention();
         getLifeCycle()
                 .startAndTransition(
                         () -> {

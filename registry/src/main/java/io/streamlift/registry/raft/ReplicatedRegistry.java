@@ -87,7 +87,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                 kept,
                 new RatisStateMachine(state, setup.directory(), setup.snapshotEntries(), kept, onFailure));
         proposer = new Proposer(
-                requests -> raft.commit(stamp(requests)), raft::hasStraggler, leaderThread, System::nanoTime);
+                requests -> raft.commit(stamp(requests)), raft::stragglerIndex, leaderThread, System::nanoTime);
         barrier = new ReadBarrier(raft::catchUp, barrierThread);
         commitBarrier = new ReadBarrier(this::commitTick, barrierThread);
         scheduleTick(0);
@@ -284,7 +284,7 @@ public final class ReplicatedRegistry implements AutoCloseable {
                             state.read(Registry::view).ifPresent(nodeEvents::observe);
                             scheduleTick(Math.max(
                                     state.read(Registry::tickDelayMillis).orElse(FOLLOWER_CHECK_MILLIS),
-                                    raft.hasStraggler() ? STRAGGLER_TICK_MILLIS : 0));
+                                    raft.stragglerIndex().isPresent() ? STRAGGLER_TICK_MILLIS : 0));
                         },
                         leaderThread);
     }

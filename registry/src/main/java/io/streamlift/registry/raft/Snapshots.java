@@ -49,6 +49,7 @@ final class Snapshots implements StateMachineStorage {
     private @Nullable Path directory;
     private @Nullable Path incoming;
     private volatile @Nullable SnapshotInfo latest;
+    private volatile long latestBytes;
 
     Snapshots(Path scratch) {
         this.scratch = scratch;
@@ -84,6 +85,11 @@ final class Snapshots implements StateMachineStorage {
     @Override
     public @Nullable SnapshotInfo getLatestSnapshot() {
         return latest;
+    }
+
+    /** The size of the tables in the latest snapshot. */
+    long latestBytes() {
+        return latestBytes;
     }
 
     @Override
@@ -191,7 +197,7 @@ final class Snapshots implements StateMachineStorage {
         SnapshotInfo snapshot = latest;
         for (FileInfo file : snapshot == null ? List.<FileInfo>of() : snapshot.getFiles()) {
             Path target = live.resolve(file.getPath().getFileName());
-            if (target.toString().endsWith(".sst")) {
+            if (isTable(target)) {
                 Files.createLink(target, file.getPath());
             } else {
                 Files.copy(file.getPath(), target);
@@ -214,9 +220,17 @@ final class Snapshots implements StateMachineStorage {
             List<FileInfo> files = filesOf(pathOf(last)).stream()
                     .map(file -> new FileInfo(file, null))
                     .toList();
+            latestBytes = files.stream()
+                    .filter(file -> isTable(file.getPath()))
+                    .mapToLong(FileInfo::getFileSize)
+                    .sum();
             latest = new FileListSnapshotInfo(files, last.getTerm(), last.getIndex());
         }
         return all;
+    }
+
+    private static boolean isTable(Path file) {
+        return file.toString().endsWith(".sst");
     }
 
     private Path pathOf(TermIndex snapshot) {

@@ -231,12 +231,17 @@ final class MembershipChanges {
     }
 
     private CompletableFuture<RegistryReply> change(List<Peer> voters, List<Peer> next, RegistryReply done) {
-        if (!next.equals(voters)) {
-            LOG.info(
-                    "the registry's voters become {}",
-                    next.stream().map(Peer::id).toList());
-        }
-        return raft.setVoters(voters, next).thenApply(_ -> done);
+        next.stream()
+                .filter(peer -> !voters.contains(peer))
+                .forEach(peer -> LOG.info("member '{}' is being caught up, and has no vote until then", peer.name()));
+        return raft.setVoters(voters, next).thenApply(_ -> {
+            if (!next.equals(voters)) {
+                LOG.info(
+                        "the registry's voters are now {}",
+                        next.stream().map(Peer::id).toList());
+            }
+            return done;
+        });
     }
 
     private boolean isKnown(String name, List<Peer> voters) {

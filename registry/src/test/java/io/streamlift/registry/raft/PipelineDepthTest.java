@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +40,13 @@ class PipelineDepthTest {
     private long nowMillis;
     private long applyMillis = 1;
     private long appliedMillis;
+    private int commands;
+
+    /** How many entries a follower that is far behind takes each second, if there is one. */
+    private OptionalLong stragglerRate = OptionalLong.empty();
+
     private final Proposer proposer =
-            new Proposer(_ -> commit(), () -> false, thread, () -> TimeUnit.MILLISECONDS.toNanos(nowMillis));
+            new Proposer(_ -> commit(), this::stragglerIndex, thread, () -> TimeUnit.MILLISECONDS.toNanos(nowMillis));
 
     @AfterEach
     void stop() {
@@ -56,6 +62,23 @@ class PipelineDepthTest {
         pass(5_000);
 
         assertThat(appliedMillis - nowMillis).as("what a heartbeat would wait").isLessThan(160);
+    }
+
+    @Test
+    void aFollowerThatIsCatchingUpHoldsTheLeaderToHalfOfItsOwnRate() {
+        applyMillis = 5;
+        stragglerRate = OptionalLong.of(200);
+        pass(5_000);
+
+        assertThat(commands).isBetween(475, 525);
+    }
+
+    @Test
+    void aStragglerThatTakesNothingDoesNotStopTheLeader() {
+        stragglerRate = OptionalLong.of(0);
+        pass(1_000);
+
+        assertThat(commands).isBetween(10, 20);
     }
 
     @ParameterizedTest
@@ -86,6 +109,13 @@ class PipelineDepthTest {
         }
     }
 
+    /** It acknowledges a batch at a time. */
+    private OptionalLong stragglerIndex() {
+        return stragglerRate.stream()
+                .map(rate -> rate * nowMillis / 1_000 / Pipeline.MOST_DEPTH * Pipeline.MOST_DEPTH)
+                .findAny();
+    }
+
     private void pass(int millis) {
         for (int passed = 0; passed < millis; passed++) {
             onThread(() -> {
@@ -110,6 +140,7 @@ class PipelineDepthTest {
     }
 
     private CompletableFuture<List<RegistryReply>> commit() {
+        commands++;
         appliedMillis = Math.max(appliedMillis, nowMillis + COMMIT_MILLIS) + applyMillis;
         Commit commit = new Commit(appliedMillis, new CompletableFuture<>());
         underWay.add(commit);

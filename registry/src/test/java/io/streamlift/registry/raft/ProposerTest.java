@@ -22,6 +22,7 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.command.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -53,7 +54,7 @@ class ProposerTest {
 
         List<CompletableFuture<RegistryReply>> replies = new ArrayList<>();
         try (ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor()) {
-            Proposer proposer = new Proposer(this::commit, () -> false, thread, System::nanoTime);
+            Proposer proposer = new Proposer(this::commit, OptionalLong::empty, thread, System::nanoTime);
             // On the proposer's own thread, so that all are queued before the first command is made.
             CompletableFuture.runAsync(
                             () -> {

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.DiskWatermark;
+import io.streamlift.protocol.registry.NodeRequest;
+import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.wire.Call;
 import io.streamlift.registry.wire.LogEnd;
 import io.streamlift.registry.wire.MemberState;
@@ -27,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
@@ -55,6 +60,7 @@ class ReplicatedRegistryTest {
     private final Map<String, ReplicatedRegistry> byAddress = new ConcurrentHashMap<>();
     private final AtomicInteger refusedVotes = new AtomicInteger();
     private final AtomicInteger lostVoteRequests = new AtomicInteger();
+    private final AtomicInteger snapshotChunks = new AtomicInteger();
     private final Set<String> mayNotStand = ConcurrentHashMap.newKeySet();
     private final Set<String> cutOff = ConcurrentHashMap.newKeySet();
     private final Set<String> losesBatches = ConcurrentHashMap.newKeySet();
@@ -86,6 +92,9 @@ class ReplicatedRegistryTest {
         }
         if ((cannotFlush.contains(address) || losesBatches.contains(from)) && carriesEntries(message)) {
             return new CompletableFuture<>();
+        }
+        if (message.kind() == Call.Raft.Kind.SNAPSHOT) {
+            snapshotChunks.incrementAndGet();
         }
         return member.raft().receive(message).whenComplete((_, failure) -> {
             if (failure != null && message.kind() == Call.Raft.Kind.VOTE) {
@@ -328,6 +337,44 @@ class ReplicatedRegistryTest {
             var _ = status(leader);
             Thread.sleep(10);
         }
+    }
+
+    @Test
+    void aMemberThatHasMissedLessThanASnapshotHoldsCatchesUpFromTheLog() throws Exception {
+        ReplicatedRegistry leader = startWithLeaderA();
+        createStreams(leader, 20_000);
+        Peer away = PEERS.get(2);
+        requireNonNull(byAddress.remove(away.address())).close();
+        // Ratis purges only segments that are closed, as each is by a new term.
+        restartLeaderA();
+        RaftDivision a = restartLeaderA().raft();
+        await(() -> !a.hears(away));
+        commitUpTo(requireNonNull(byAddress.get("a:1")), a.appliedIndex() + 2 * SNAPSHOT_ENTRIES);
+        long goal = a.appliedIndex();
+
+        RaftDivision follower = start(2, VoteWatermark.NONE).raft();
+        await(() -> follower.appliedIndex() >= goal);
+
+        assertThat(snapshotChunks).hasValue(0);
+    }
+
+    private static void createStreams(ReplicatedRegistry leader, int count) {
+        var boot = new NodeRequest.Boot(
+                UUID.randomUUID(), UUID.randomUUID(), null, "n", "z", "n:1", "", 0, 0, false, 0, false);
+        var booted = (RegistryReply.Booted) leader.serve(boot).join();
+        List<RecordChange> creations = IntStream.range(0, count)
+                .<RecordChange>mapToObj(i -> new RecordChange.Create(StreamName.of("s" + i)))
+                .toList();
+        assertThat(leader.serve(new NodeRequest.Change(new DiskWatermark(booted.node(), booted.boot(), 0), creations))
+                        .join())
+                .isInstanceOf(RegistryReply.Records.class);
+    }
+
+    @Test
+    void ratisHasATimerThreadThatTheTimeoutsRecognize() throws Exception {
+        startWithLeaderA();
+
+        await(() -> Thread.getAllStackTraces().keySet().stream().anyMatch(ElectionTimeouts::isTimer));
     }
 
     @Test
