@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Changes to be written together. It keeps the arrays it is given. */
 public final class Batch {
@@ -16,7 +17,11 @@ public final class Batch {
 
     public record DeleteRange(Family family, byte[] from, byte[] toExclusive) implements Change {}
 
-    private final List<Change> changes = new ArrayList<>();
+    /** {@code position} is how many other changes come before its own. */
+    private record Deferred(int position, Consumer<Batch> source) {}
+
+    private List<Change> changes = new ArrayList<>();
+    private final List<Deferred> deferred = new ArrayList<>();
 
     public void put(Family family, byte[] key, byte[] value) {
         changes.add(new Put(family, key, value));
@@ -33,7 +38,30 @@ public final class Batch {
         }
     }
 
+    /** Leaves it to the thread that writes the batch to make the changes that go here. What they are made from must not change any more. */
+    public void defer(Consumer<Batch> source) {
+        deferred.add(new Deferred(changes.size(), source));
+    }
+
     public List<Change> changes() {
+        complete();
         return Collections.unmodifiableList(changes);
+    }
+
+    /** Makes the deferred changes now. */
+    void complete() {
+        if (deferred.isEmpty()) {
+            return;
+        }
+        Batch whole = new Batch();
+        int done = 0;
+        for (Deferred each : deferred) {
+            whole.changes.addAll(changes.subList(done, each.position()));
+            done = each.position();
+            each.source().accept(whole);
+        }
+        whole.changes.addAll(changes.subList(done, changes.size()));
+        changes = whole.changes;
+        deferred.clear();
     }
 }

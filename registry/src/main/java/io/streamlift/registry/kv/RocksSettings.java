@@ -73,27 +73,25 @@ final class RocksSettings implements AutoCloseable {
                 .setWriteBufferSize(memoryBytes / 4)
                 // The rate limiter takes some seconds to rise to a burst.
                 .setMaxWriteBufferNumber(3)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
+                // Every run, or new rows look four times their size beside the oldest run, and all is rewritten that
+                // much sooner.
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 // Every flush spans all names, so compaction by levels rewrote a whole level for every few of them.
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setCompactionOptionsUniversal(own(new CompactionOptionsUniversal())
                         .setSizeRatio(20)
                         .setMinMergeWidth(4)
-                        .setMaxSizeAmplificationPercent(100))
+                        // A wave over all streams writes every row once, and should not set this off.
+                        .setMaxSizeAmplificationPercent(200))
                 .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
                 // Small, since whoever shares the disk waits while one is deleted.
                 .setTargetFileSizeBase(8 * MIB)
                 // Every snapshot adds a file, so give compaction slack before writes are held up.
                 .setLevel0SlowdownWritesTrigger(40)
                 .setLevel0StopWritesTrigger(60);
-        switch (tuning) {
-            case LOOKUPS -> {
-                table.setFilterPolicy(own(new BloomFilter(10)));
-                options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-                        .setMemtableWholeKeyFiltering(true)
-                        .setMemtablePrefixBloomSizeRatio(0.02);
-            }
-            case SCANS -> options.setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+        if (tuning == Family.Tuning.LOOKUPS) {
+            table.setFilterPolicy(own(new BloomFilter(10)));
+            options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.02);
         }
         return options.setTableFormatConfig(table);
     }

@@ -1,5 +1,6 @@
 package io.streamlift.registry.kv;
 
+import static io.streamlift.protocol.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -32,12 +33,16 @@ public final class RocksStore implements KeyValueStore {
     private final RocksDB db;
     private final List<ColumnFamilyHandle> allHandles;
     private final Map<Family, ColumnFamilyHandle> handles = new HashMap<>();
+    private final List<Family> families;
+    private final int[] familyIds;
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
 
     private RocksStore(RocksSettings settings, RocksDB db, List<Family> families, List<ColumnFamilyHandle> allHandles) {
         this.settings = settings;
         this.db = db;
         this.allHandles = allHandles;
+        this.families = List.copyOf(families);
+        familyIds = allHandles.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
         for (int i = 0; i < families.size(); i++) {
             handles.put(families.get(i), allHandles.get(i));
         }
@@ -101,15 +106,7 @@ public final class RocksStore implements KeyValueStore {
 
     @Override
     public void write(Batch batch) {
-        try (WriteBatch changes = new WriteBatch()) {
-            for (Batch.Change change : batch.changes()) {
-                switch (change) {
-                    case Batch.Put put -> changes.put(handle(put.family()), put.key(), put.value());
-                    case Batch.Delete delete -> changes.delete(handle(delete.family()), delete.key());
-                    case Batch.DeleteRange range ->
-                        changes.deleteRange(handle(range.family()), range.from(), range.toExclusive());
-                }
-            }
+        try (WriteBatch changes = new WriteBatch(RocksBatches.encode(batch, this::idOf))) {
             db.write(unlogged, changes);
         } catch (RocksDBException e) {
             throw RocksErrors.translate("write", e);
@@ -150,6 +147,12 @@ public final class RocksStore implements KeyValueStore {
         db.close();
         unlogged.close();
         settings.close();
+    }
+
+    private int idOf(Family family) {
+        int index = families.indexOf(family);
+        check(index >= 0, "the store was opened with this family");
+        return familyIds[index];
     }
 
     private ColumnFamilyHandle handle(Family family) {

@@ -35,6 +35,11 @@ public final class WriteBehindStore implements KeyValueStore {
 
     @Override
     public void write(Batch batch) {
+        FutureTask<?> previous = last;
+        if (previous != null && !previous.isDone()) {
+            // The caller would only wait.
+            batch.complete();
+        }
         awaitWritten();
         FutureTask<?> next = new FutureTask<>(() -> store.write(batch), true);
         last = next;

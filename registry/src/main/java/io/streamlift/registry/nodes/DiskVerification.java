@@ -146,6 +146,9 @@ final class DiskVerification {
     }
 
     private static @Nullable String whyOld(NodeEntry node, @Nullable UnverifiedDisk unverified) {
+        if (unverified == null && node.disk.owed.isEmpty()) {
+            return null;
+        }
         return Stream.concat(
                         Stream.ofNullable(unverified), node.disk.owed.stream().map(OwedTestimony::disk))
                 .filter(UnverifiedDisk::isOld)

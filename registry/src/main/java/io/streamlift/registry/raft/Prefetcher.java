@@ -22,7 +22,7 @@ final class Prefetcher {
     /** A smaller command is not worth waking a thread for. */
     private static final int MIN_BYTES = 1024;
 
-    private static final int THREADS = 2;
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
     /** {@code rows} is null if the state was closed at the time. */
     record Prepared(Command command, @Nullable ReadAhead rows) {}

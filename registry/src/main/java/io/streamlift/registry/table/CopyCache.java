@@ -50,6 +50,7 @@ final class CopyCache {
         final Queue<StreamName> oldestFirst = new ArrayDeque<>();
         final Queue<StreamName> replaced = new ConcurrentLinkedQueue<>();
         final AtomicInteger replacedCount = new AtomicInteger();
+        final SharedRows shared = new SharedRows();
         volatile long usedAt;
         int earnedRows = FIRST_ROWS;
         int bytes;
@@ -67,9 +68,10 @@ final class CopyCache {
                     page.markReplaced(stream);
                 }
             }
+            CopyPage page = null;
             for (StreamName stream : streams) {
-                CopyPage page = pageOf(stream);
-                Row row = page == null ? null : page.get(stream);
+                page = page == null || page.endsBefore(stream) ? pageOf(stream) : page;
+                Row row = page == null ? null : page.get(stream, shared);
                 earnedRows = Math.min(MOST_EARNED_ROWS, earnedRows + (row == null ? ROWS_FOR_A_MISS : ROWS_FOR_A_HIT));
                 if (page == null && earnedRows >= PAGE_ROWS) {
                     row = load(stream);
@@ -101,7 +103,7 @@ final class CopyCache {
                 bytes -= Objects.requireNonNull(pages.remove(oldestFirst.remove()))
                         .sizeBytes();
             }
-            return page.get(first);
+            return page.get(first, shared);
         }
     }
 
@@ -113,7 +115,7 @@ final class CopyCache {
         this.store = store;
     }
 
-    /** Adds the rows that it has, or thinks worth a scan, to {@code found}. {@code commands} had finished before this call. */
+    /** Takes streams in name order, and adds the rows that it has, or thinks worth a scan, to {@code found}. {@code commands} had finished before this call. */
     void read(int node, List<StreamName> streams, long commands, Map<StreamName, Row> found) {
         OfNode copies = byNode.computeIfAbsent(node, _ -> new OfNode(node, commands));
         copies.usedAt = commands;

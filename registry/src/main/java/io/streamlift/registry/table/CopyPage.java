@@ -1,7 +1,6 @@
 package io.streamlift.registry.table;
 
 import io.streamlift.protocol.stream.StreamName;
-import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.KeyValueStore;
@@ -56,13 +55,13 @@ final class CopyPage {
 
     /** Null if the page lacks the stream, or its row has been replaced. */
     @Nullable
-    Row get(StreamName stream) {
+    Row get(StreamName stream, SharedRows shared) {
         int index = indexOf(stream);
         if (index < 0 || replaced.get(index)) {
             return null;
         }
         int start = offsets[2 * index + 1];
-        return Row.read(new WireReader(data, start, offsets[2 * index + 2] - start));
+        return shared.decode(data, start, offsets[2 * index + 2]);
     }
 
     void markReplaced(StreamName stream) {

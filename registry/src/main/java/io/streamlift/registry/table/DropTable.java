@@ -11,8 +11,10 @@ import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.kv.Cursor;
 import io.streamlift.registry.kv.Family;
 import io.streamlift.registry.kv.KeyValueStore;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,7 +45,7 @@ public final class DropTable {
             long sinceMillis,
             boolean learnt,
             @Nullable Exclusion exclusion) {
-        private static final Note NONE = new Note(0, 0, false, null);
+        static final Note NONE = new Note(0, 0, false, null);
 
         private static Note decode(byte[] value) {
             WireReader in = new WireReader(Arrays.copyOfRange(value, Integer.BYTES, value.length));
@@ -65,25 +67,39 @@ public final class DropTable {
         }
     }
 
-    private record Copy(int node, StreamName stream) {
+    /** It is comparable so that names with one hash cannot slow a map down. */
+    record Copy(int node, StreamName stream) implements Comparable<Copy> {
+        @Override
+        public int compareTo(Copy other) {
+            return node != other.node ? Integer.compare(node, other.node) : stream.compareTo(other.stream);
+        }
+
         byte[] key() {
             return Keys.ofNode(node, stream.utf8());
         }
     }
 
+    private record Change(Copy copy, Note note, long command) {}
+
     private final KeyValueStore store;
     private final Writes writes;
     private final Meta meta;
     private final NodeTable nodes;
-    private Map<Copy, Note> unwritten = new HashMap<>();
+    private final RecordTable records;
 
-    /** Those of the last command, so that no read waits for its write. */
-    private Map<Copy, Note> beingWritten = Map.of();
+    /** The notes of this command and of the last few. They stand in front of the table, and of what has been read ahead. */
+    private final Map<Copy, Change> recent = new HashMap<>();
+
+    /** The same, oldest first. */
+    private final Deque<Change> changes = new ArrayDeque<>();
+
+    private long commands;
 
     /** For each node, its notes by the present quorum of their streams, and by the next if that lists it. Reading a million notes would stop the registry for seconds. */
     private final Map<Integer, RecordCounts> tallies = new TreeMap<>();
 
-    DropTable(KeyValueStore store, Writes writes, Meta meta, NodeTable nodes) {
+    DropTable(KeyValueStore store, Writes writes, Meta meta, NodeTable nodes, RecordTable records) {
+        this.records = records;
         this.store = store;
         this.writes = writes;
         this.meta = meta;
@@ -173,12 +189,13 @@ public final class DropTable {
         Note note = noteOf(copy, asOfEpoch);
         if (!note.equals(Note.NONE)) {
             writes.batch().delete(DROPS, copy.key());
-            unwritten.put(copy, Note.NONE);
+            remember(copy, Note.NONE);
             nodes.edit(node).toDrop--;
             tally(node, record, note.exclusion() != null, -1);
         }
     }
 
+    /** For a node that is retired. It gets no more notes, so none is read again. */
     public void removeAll(int node) {
         writes.batch().deleteRange(DROPS, Keys.ofNode(node, Keys.LOWEST), Keys.ofNode(node, Keys.HIGHEST));
         nodes.edit(node).toDrop = 0;
@@ -242,22 +259,37 @@ public final class DropTable {
 
     private void put(Copy copy, Note note) {
         writes.batch().put(DROPS, copy.key(), note.encode());
-        unwritten.put(copy, note);
+        remember(copy, note);
+    }
+
+    private void remember(Copy copy, Note note) {
+        Change change = new Change(copy, note, commands);
+        recent.put(copy, change);
+        changes.add(change);
     }
 
     /** The note, unless it is from after that epoch. */
     private Note noteOf(Copy copy, int asOfEpoch) {
-        Note note = nodes.get(copy.node()).toDrop == 0 ? Note.NONE : unwritten.get(copy);
-        note = note != null ? note : beingWritten.get(copy);
-        if (note == null) {
-            byte[] value = store.withoutWaiting().get(DROPS, copy.key());
-            note = value == null ? Note.NONE : Note.decode(value);
+        if (nodes.get(copy.node()).toDrop == 0) {
+            return Note.NONE;
         }
+        Change change = recent.get(copy);
+        ReadAhead ahead = records.ahead();
+        Note note = change != null ? change.note() : ahead != null ? ahead.get(copy) : null;
+        note = note != null ? note : noteIn(store.withoutWaiting(), copy);
         return note.epoch() <= asOfEpoch ? note : Note.NONE;
     }
 
+    static Note noteIn(KeyValueStore store, Copy copy) {
+        byte[] value = store.get(DROPS, copy.key());
+        return value == null ? Note.NONE : Note.decode(value);
+    }
+
     void committed() {
-        beingWritten = unwritten;
-        unwritten = new HashMap<>();
+        commands++;
+        while (!changes.isEmpty() && commands - changes.element().command() > RecordTable.RECENT_COMMANDS) {
+            Change oldest = changes.remove();
+            recent.remove(oldest.copy(), oldest);
+        }
     }
 }

@@ -96,9 +96,24 @@ public final class Meta {
     }
 
     public void put(byte[] key, Consumer<WireWriter> writer) {
+        writes.batch().put(FAMILY, key, encode(writer));
+    }
+
+    void putNumber(byte[] key, long number) {
+        WireWriter out = new WireWriter(2 * Long.BYTES);
+        out.varint(number);
+        writes.batch().put(FAMILY, key, out.toByteArray());
+    }
+
+    /** As {@link #put}, for a large value that no longer changes. It is encoded by the thread that writes it. */
+    void putLater(byte[] key, Consumer<WireWriter> writer) {
+        writes.batch().defer(batch -> batch.put(FAMILY, key, encode(writer)));
+    }
+
+    private static byte[] encode(Consumer<WireWriter> writer) {
         WireWriter out = new WireWriter(256);
         writer.accept(out);
-        writes.batch().put(FAMILY, key, out.toByteArray());
+        return out.toByteArray();
     }
 
     public void delete(byte[] key) {

@@ -1,15 +1,14 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of streams that have just been planned, which stand in front of those in the tables. A plan keeps the quorum and
@@ -21,8 +20,8 @@ final class MovingRows {
     static final int LIMIT = 200_000;
 
     /** The plans of one command. */
-    private static final class Group {
-        final List<Plan> plans = new ArrayList<>();
+    static final class Group {
+        final List<HeldRow> plans = new ArrayList<>();
         long number;
 
         /** As stored. After a start, the list lacks those that had been replaced. */
@@ -31,13 +30,11 @@ final class MovingRows {
         int standing;
     }
 
-    private record Plan(StreamName stream, Row row, Group group) {}
-
     private final Meta meta;
     private final int limit;
 
-    /** Lookups read this beside a command. */
-    private final Map<StreamName, Plan> standing = new ConcurrentHashMap<>();
+    /** That of the {@link RecordTable}. A plan stands for as long as it is in there. */
+    private final Map<StreamName, HeldRow> held;
 
     private final Deque<Group> groups = new ArrayDeque<>();
 
@@ -47,9 +44,10 @@ final class MovingRows {
     private Group open = new Group();
     private int grouped;
 
-    MovingRows(Meta meta, int limit, Function<StreamName, Row> inTables) {
+    MovingRows(Meta meta, int limit, Map<StreamName, HeldRow> held, Function<StreamName, Row> inTables) {
         this.meta = meta;
         this.limit = limit;
+        this.held = held;
         meta.load(Meta.Kind.PLANS, in -> {
             long number = in.varlong();
             int size = in.count();
@@ -57,45 +55,38 @@ final class MovingRows {
                 StreamName stream = StreamName.read(in);
                 Row row = Row.read(in);
                 if (row.record().epoch() > inTables.apply(stream).record().epoch()) {
-                    put(stream, row);
+                    put(stream, row, row.encode());
                 }
             }
             close(number, size);
         });
     }
 
-    @Nullable
-    Row get(StreamName stream) {
-        Plan plan = standing.get(stream);
-        return plan == null ? null : plan.row();
-    }
-
-    void put(StreamName stream, Row row) {
-        Plan plan = new Plan(stream, row, open);
-        Plan earlier = standing.put(stream, plan);
-        if (earlier != null) {
-            earlier.group().standing--;
+    void put(StreamName stream, Row row, byte[] value) {
+        HeldRow plan = new HeldRow(stream, row, value, NodeList.NOBODY, open);
+        HeldRow earlier = held.put(stream, plan);
+        if (earlier != null && earlier.group != null) {
+            earlier.group.standing--;
         }
         open.plans.add(plan);
         open.standing++;
     }
 
-    void remove(StreamName stream) {
-        Plan plan = standing.remove(stream);
-        if (plan != null) {
-            shrunk.add(plan.group());
-        }
+    /** Takes that a plan of that group has given way to a row for the tables. */
+    void replacedIn(Group group) {
+        shrunk.add(group);
     }
 
     /** Stores the command's plans, and hands over the oldest if there are too many. */
     void save(BiConsumer<StreamName, Row> toTables) {
         if (!open.plans.isEmpty()) {
             long number = groups.isEmpty() ? 0 : groups.getLast().number + 1;
-            meta.put(Meta.key(Meta.Kind.PLANS, number), out -> {
+            List<HeldRow> plans = open.plans;
+            meta.putLater(Meta.key(Meta.Kind.PLANS, number), out -> {
                 out.varint(number);
-                out.list(open.plans, (plan, to) -> {
-                    plan.stream().write(to);
-                    plan.row().write(to);
+                out.list(plans, (plan, to) -> {
+                    plan.stream.write(to);
+                    to.raw(plan.value, 0, plan.value.length);
                 });
             });
             close(number, open.plans.size());
@@ -106,8 +97,8 @@ final class MovingRows {
             meta.delete(Meta.key(Meta.Kind.PLANS, oldest.number));
             if (oldest.standing > 0) {
                 oldest.plans.stream()
-                        .filter(plan -> plan.equals(standing.get(plan.stream())))
-                        .forEach(plan -> toTables.accept(plan.stream(), plan.row()));
+                        .filter(plan -> plan.equals(held.get(plan.stream)))
+                        .forEach(plan -> toTables.accept(plan.stream, plan.row));
             }
         }
     }

@@ -44,7 +44,9 @@ public record NameRange(byte[] from, byte[] toExclusive) {
     }
 
     public boolean contains(StreamName name) {
-        return Arrays.compareUnsigned(from, name.utf8()) <= 0 && Arrays.compareUnsigned(name.utf8(), toExclusive) < 0;
+        boolean isUnbounded = toExclusive.length == 1 && toExclusive[0] == Keys.HIGHEST[0];
+        return (from.length == 0 || Arrays.compareUnsigned(from, name.utf8()) <= 0)
+                && (isUnbounded || Arrays.compareUnsigned(name.utf8(), toExclusive) < 0);
     }
 
     public boolean covers(NameRange other) {

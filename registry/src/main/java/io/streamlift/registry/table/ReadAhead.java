@@ -8,8 +8,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored rows that one command will need. Any one thread may read them while earlier commands are applied. Those may replace some,
- * which does no harm as long as {@link RecordTable} still has the newer rows in memory, and it checks that.
+ * The stored rows and notes that one command will need. Any one thread may read them while earlier commands are applied. Those may replace some,
+ * which does no harm as long as the tables still have the newer ones in memory, and {@link RecordTable} checks that.
  */
 public final class ReadAhead {
     final RecordTable table;
@@ -19,6 +19,7 @@ public final class ReadAhead {
 
     private final KeyValueStore store;
     private final Map<StreamName, Row> rows = new HashMap<>();
+    private final Map<DropTable.Copy, DropTable.Note> notes = new HashMap<>();
 
     ReadAhead(RecordTable table, long commands, KeyValueStore store) {
         this.table = table;
@@ -36,6 +37,15 @@ public final class ReadAhead {
             table.copies.read(node, streams.stream().sorted().toList(), commands, rows);
         }
         streams.forEach(this::read);
+    }
+
+    /** Reads the note of a copy that the node has been left with. */
+    public void readNote(int node, StreamName stream) {
+        notes.computeIfAbsent(new DropTable.Copy(node, stream), copy -> DropTable.noteIn(store, copy));
+    }
+
+    DropTable.@Nullable Note get(DropTable.Copy copy) {
+        return notes.get(copy);
     }
 
     @Nullable

@@ -1,7 +1,6 @@
 package io.streamlift.registry.table;
 
 import static io.streamlift.protocol.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.LastExclusion;
@@ -13,39 +12,68 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Stored counts of records by shape. Its order differs between members, so no state may depend on it. */
 public final class RecordCounts {
     private static final class Count {
+        final Shape shape;
         long value;
         boolean dirty;
+
+        /** Made when it is first stored. */
+        byte @Nullable [] key;
+
+        Count(Shape shape) {
+            this.shape = shape;
+        }
     }
+
+    private record Known(Row row, Count count) {}
 
     private final Meta meta;
     private final byte[] prefix;
     private final Map<Shape, Count> counts = new HashMap<>();
-    private final List<Shape> dirty = new ArrayList<>();
+    private final List<Count> dirty = new ArrayList<>();
     private long total;
+    private @Nullable Known latest;
+    private @Nullable Known previous;
 
     public RecordCounts(Meta meta, byte[] prefix) {
         this.meta = meta;
         this.prefix = prefix;
         meta.load(prefix, (key, value) -> {
-            Count count = new Count();
+            Count count = new Count(shapeIn(key));
             count.value = value.varlong();
             total += count.value;
-            counts.put(shapeIn(key), count);
+            counts.put(count.shape, count);
         });
     }
 
     public void add(Shape shape, long delta) {
-        Count count = counts.computeIfAbsent(shape, _ -> new Count());
+        add(counts.computeIfAbsent(shape, Count::new), delta);
+    }
+
+    /** Counts the row's shape. That is not even worked out if the very same row was among the last two, as {@link SharedRows} makes usual. */
+    @SuppressWarnings("ReferenceEquality") // An equal row only takes the longer way.
+    public void add(Row row, long delta) {
+        if (latest == null || latest.row() != row) {
+            Known other = previous;
+            previous = latest;
+            latest = other != null && other.row() == row
+                    ? other
+                    : new Known(row, counts.computeIfAbsent(Shape.of(row), Count::new));
+        }
+        add(latest.count(), delta);
+    }
+
+    private void add(Count count, long delta) {
         count.value += delta;
         total += delta;
-        check(count.value >= 0, "only what was counted is taken away", shape, delta);
+        check(count.value >= 0, "only what was counted is taken away", count.shape, delta);
         if (!count.dirty) {
             count.dirty = true;
-            dirty.add(shape);
+            dirty.add(count);
         }
     }
 
@@ -95,20 +123,30 @@ public final class RecordCounts {
         counts.clear();
         dirty.clear();
         total = 0;
+        forgetRows();
     }
 
     public void save() {
-        for (Shape shape : dirty) {
-            Count count = requireNonNull(counts.get(shape));
+        for (Count count : dirty) {
             count.dirty = false;
+            if (count.key == null) {
+                count.key = key(count.shape);
+            }
             if (count.value == 0) {
-                counts.remove(shape);
-                meta.delete(key(shape));
+                counts.remove(count.shape);
+                meta.delete(count.key);
             } else {
-                meta.put(key(shape), out -> out.varint(count.value));
+                meta.putNumber(count.key, count.value);
             }
         }
         dirty.clear();
+        forgetRows();
+    }
+
+    /** Their counts may have been removed. */
+    private void forgetRows() {
+        latest = null;
+        previous = null;
     }
 
     private byte[] key(Shape shape) {

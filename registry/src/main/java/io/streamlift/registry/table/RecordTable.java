@@ -10,12 +10,13 @@ import io.streamlift.registry.kv.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -46,32 +47,42 @@ public final class RecordTable {
     private final Writes writes;
     private final MovingRows moving;
 
-    private List<Unwritten> unwritten = new ArrayList<>();
+    private List<HeldRow> unwritten = new ArrayList<>();
 
     /** Those of the last commands. Only the write of the very last may still be under way. */
-    private final Deque<List<Unwritten>> written = new ArrayDeque<>();
+    private final Deque<List<HeldRow>> written = new ArrayDeque<>();
+
+    /** Those of earlier commands, which are yet to be taken out of {@link #held}. */
+    private final Queue<List<HeldRow>> expired = new ConcurrentLinkedQueue<>();
 
     private final AtomicLong commands = new AtomicLong();
     private @Nullable ReadAhead ahead;
 
-    /** The rows in all those lists. They stand in front of the tables, so that reading a record never waits for a write. */
-    private final Map<StreamName, Unwritten> recent = new ConcurrentHashMap<>();
+    /** The rows in all those lists, and the plans. They stand in front of the tables, so that reading a record never waits for a write. */
+    private final Map<StreamName, HeldRow> held = new ConcurrentHashMap<>();
+
+    private final SharedRows sharedPlans = new SharedRows();
+    private final SharedRows sharedWrites = new SharedRows();
+
+    /** The quorum that was noted last. */
+    private NodeList noted = NodeList.EMPTY;
 
     /** For each node, those that have been first in a quorum with it. One that no longer is costs only a wasted scan. */
     private final Map<Integer, BitSet> firsts = new HashMap<>();
-
-    /** A row for the tables, the node that its copy goes under, and the node that it has been under, if any. */
-    private record Unwritten(StreamName stream, Row row, byte[] value, int first, int formerFirst) {}
 
     RecordTable(KeyValueStore store, Writes writes, Meta meta, int movingLimit) {
         this.store = store;
         this.writes = writes;
         copies = new CopyCache(store.withoutWaiting());
-        moving = new MovingRows(meta, movingLimit, stream -> rowIn(store, stream));
+        moving = new MovingRows(meta, movingLimit, held, stream -> rowIn(store, stream));
     }
 
     /** After a start, it must be told of the quorums that are stored. */
     void noteQuorum(NodeList quorum) {
+        if (quorum.equals(noted)) {
+            return;
+        }
+        noted = quorum;
         for (int i = 0; i < quorum.size(); i++) {
             firsts.computeIfAbsent(quorum.get(i), _ -> new BitSet()).set(quorum.get(0));
         }
@@ -84,23 +95,27 @@ public final class RecordTable {
     }
 
     private @Nullable Row inFront(StreamName stream) {
-        Row planned = moving.get(stream);
-        if (planned != null) {
-            return planned;
-        }
-        Unwritten written = recent.get(stream);
-        return written == null ? null : written.row();
+        HeldRow newer = held.get(stream);
+        return newer == null ? null : newer.row;
     }
 
     /** The row with the changes of the command being applied. */
     public Row current(StreamName stream) {
-        Row row = inFront(stream);
-        row = row != null || ahead == null ? row : ahead.get(stream);
+        Row row = peek(stream);
         return row != null ? row : rowIn(store.withoutWaiting(), stream);
     }
 
-    /** It may run beside a command. */
+    /** The row if it is in memory or has been read ahead, and otherwise null. */
+    public @Nullable Row peek(StreamName stream) {
+        Row row = inFront(stream);
+        return row != null || ahead == null ? row : ahead.get(stream);
+    }
+
+    /** It may run beside a command. Every command has one, so it also lets go of old rows, which spares the thread that applies them. */
     public ReadAhead beginReadAhead() {
+        for (List<HeldRow> rows = expired.poll(); rows != null; rows = expired.poll()) {
+            rows.forEach(row -> held.remove(row.stream, row));
+        }
         return new ReadAhead(this, commands.get(), store.withoutWaiting());
     }
 
@@ -110,14 +125,21 @@ public final class RecordTable {
         return ahead != null;
     }
 
-    public void replace(StreamName stream, Row before, Row after) {
+    /** What has been read ahead for the command being applied. */
+    @Nullable
+    ReadAhead ahead() {
+        return ahead;
+    }
 
-        if (after.record().isMoving()
-                && after.record().quorum().equals(before.record().quorum())) {
-            moving.put(stream, after);
-        } else {
-            write(stream, before, after);
+    /** Returns the row as it is kept, which is equal to {@code after}. */
+    public Row replace(StreamName stream, Row before, Row after) {
+        if (!after.record().isMoving()
+                || !after.record().quorum().equals(before.record().quorum())) {
+            return write(stream, before, after);
         }
+        Row plan = sharedPlans.share(after);
+        moving.put(stream, plan, sharedPlans.value());
+        return plan;
     }
 
     /** Replaces a row with one of the same epoch. That cannot go among the plans, since a start tells by the epoch which of them stand. */
@@ -131,20 +153,17 @@ public final class RecordTable {
         return value == null ? Row.NONE : Row.decode(value);
     }
 
-    private void write(StreamName stream, Row before, Row after) {
-
-        NodeList quorum = after.record().quorum();
-        noteQuorum(quorum);
-        Unwritten row = new Unwritten(
-                stream,
-                after,
-                after.encode(),
-                quorum.get(0),
-                before.record().quorum().first(_ -> true));
-        unwritten.add(row);
-        recent.put(stream, row);
-        // In this order, so that a lookup beside the command finds one of the two.
-        moving.remove(stream);
+    private Row write(StreamName stream, Row before, Row after) {
+        Row row = sharedWrites.share(after);
+        noteQuorum(row.record().quorum());
+        HeldRow next = new HeldRow(
+                stream, row, sharedWrites.value(), before.record().quorum().first(_ -> true), null);
+        unwritten.add(next);
+        HeldRow earlier = held.put(stream, next);
+        if (earlier != null && earlier.group != null) {
+            moving.replacedIn(earlier.group);
+        }
+        return row;
     }
 
     /** Visits stored rows in name order. Returns the last name visited, or null if the range ended. */
@@ -204,16 +223,20 @@ public final class RecordTable {
 
     void save() {
         moving.save((stream, row) -> write(stream, row, row));
-        Batch batch = writes.batch();
+        List<HeldRow> rows = unwritten;
+        writes.batch().defer(batch -> addTo(batch, rows));
+    }
+
+    private static void addTo(Batch batch, List<HeldRow> unsorted) {
         // RocksDB inserts a key much faster right after its neighbour. The sort is stable, so a stream's last row wins.
-        unwritten.sort(Comparator.comparing(Unwritten::stream));
-        unwritten.forEach(row -> batch.put(RECORDS, row.stream().utf8(), row.value()));
-        for (Unwritten row : unwritten) {
-            if (row.formerFirst() != row.first() && row.formerFirst() != NodeList.NOBODY) {
-                batch.delete(
-                        BY_NODE, Keys.ofNode(row.formerFirst(), row.stream().utf8()));
+        List<HeldRow> rows = new ArrayList<>(unsorted);
+        rows.sort((one, other) -> one.stream.compareTo(other.stream));
+        rows.forEach(row -> batch.put(RECORDS, row.stream.utf8(), row.value));
+        for (HeldRow row : rows) {
+            if (row.formerFirst != row.first() && row.formerFirst != NodeList.NOBODY) {
+                batch.delete(BY_NODE, Keys.ofNode(row.formerFirst, row.stream.utf8()));
             }
-            batch.put(BY_NODE, Keys.ofNode(row.first(), row.stream().utf8()), row.value());
+            batch.put(BY_NODE, Keys.ofNode(row.first(), row.stream.utf8()), row.value);
         }
     }
 
@@ -222,11 +245,11 @@ public final class RecordTable {
         moving.committed();
         if (!written.isEmpty()) {
             // This command's write has begun, so the one before has landed.
-            written.getLast().forEach(row -> copies.replaced(row.formerFirst(), row.stream()));
+            written.getLast().forEach(row -> copies.replaced(row.formerFirst, row.stream));
         }
         written.add(unwritten);
         if (written.size() > RECENT_COMMANDS) {
-            written.remove().forEach(row -> recent.remove(row.stream(), row));
+            expired.add(written.remove());
         }
         copies.committed(commands.incrementAndGet());
         ahead = null;

@@ -48,7 +48,7 @@ public final class Tables {
         census = new RecordCounts(meta, Meta.key(Meta.Kind.CENSUS, 0));
         records = new RecordTable(store, writes, meta, MovingRows.LIMIT);
         census.forEach((shape, _) -> records.noteQuorum(shape.quorum()));
-        drops = new DropTable(store, writes, meta, nodes);
+        drops = new DropTable(store, writes, meta, nodes, records);
         tokens = new TokenTable(meta);
         certificates = new CertificateTable(meta);
         tickets = new TicketTable(meta);

@@ -9,7 +9,6 @@ import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.RecordCounts;
 import io.streamlift.registry.table.RecordTable;
 import io.streamlift.registry.table.Row;
-import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.BitSet;
 import java.util.List;
@@ -164,9 +163,9 @@ final class WaveCounter {
         if (wave.selects(stream, row)) {
             wave.selected += sign;
             if (waves.isPending(wave, stream, row)) {
-                wave.pending.add(Shape.of(row), sign);
+                wave.pending.add(row, sign);
             } else {
-                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(Shape.of(row), sign);
+                (wave.isShort(stream, row.record()) ? wave.overruled : wave.reached).add(row, sign);
             }
             waves.touch(wave);
         }
