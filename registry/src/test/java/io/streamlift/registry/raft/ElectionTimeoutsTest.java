@@ -23,7 +23,7 @@ class ElectionTimeoutsTest {
     @Test
     void aDeadLeaderIsNoticedAfterOneTimeoutWheneverItDies() {
         for (int lastBeat = 0; lastBeat < 500; lastBeat++) {
-            assertThat(silenceUntilElection(1, BEAT_MILLIS, lastBeat * BEAT_MILLIS))
+            assertThat(silenceUntilElection(1, BEAT_MILLIS, (long) lastBeat * BEAT_MILLIS))
                     .isBetween(500L, 1_150L);
         }
     }

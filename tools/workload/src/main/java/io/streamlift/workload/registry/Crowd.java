@@ -23,6 +23,7 @@ final class Crowd implements AutoCloseable {
     private static final int JOINING_AT_ONCE = 50;
     private static final int BATCH = 512;
     private static final int BATCHES_OUT = 32;
+    private static final int STREAMS_FOR_A_BUSY_ONE = 20;
 
     /** A prime, and so a step that visits every stream once, in no order that would suit the store. */
     private static final long STRIDE = 2_147_483_659L;
@@ -63,6 +64,9 @@ final class Crowd implements AutoCloseable {
             for (long step = 0; step < ledger.records(); step++) {
                 StreamName stream = Ledger.name((int) (step * STRIDE % ledger.records()));
                 int home = view.slotOf(stream).get(0);
+                if (step < ledger.records() / STREAMS_FOR_A_BUSY_ONE) {
+                    requireNonNull(byId.get(home)).addBusy(stream);
+                }
                 List<StreamName> batch = waiting.computeIfAbsent(home, _ -> new ArrayList<>());
                 batch.add(stream);
                 if (batch.size() == BATCH) {

@@ -1,5 +1,6 @@
 package io.streamlift.workload.registry;
 
+import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
@@ -47,24 +48,47 @@ final class PretendMover {
         this.job = job;
     }
 
-    void run() {
+    /** Takes the busy streams first, and then the rest by name. */
+    void run(List<StreamName> busy) {
+        for (int from = 0; from < busy.size() && isListed(); from += PAGE) {
+            var _ = fetch(null, busy.subList(from, Math.min(busy.size(), from + PAGE)));
+            workDownTo(HUNGRY_BELOW);
+        }
+        finish();
         StreamName after = null;
         do {
-            Work page = link.insist(
-                    new NodeRequest.FindWork(agent.id(), job.id(), after, PAGE, NodeList.EMPTY), Work.class);
-            page.items()
-                    .forEach(item -> routes.computeIfAbsent(item.target(), _ -> new ArrayDeque<>())
-                            .add(item));
-            waiting += page.items().size();
-            after = page.resumeAfter();
-            while (waiting > (after == null ? 0 : HUNGRY_BELOW) && isListed()) {
-                plan();
-                send();
-            }
+            after = fetch(after, List.of());
+            workDownTo(HUNGRY_BELOW);
         } while (after != null && isListed());
+        finish();
+    }
+
+    /** Returns where the next page begins, or null at the end. */
+    private @Nullable StreamName fetch(@Nullable StreamName after, List<StreamName> only) {
+        Work page = link.insist(
+                new NodeRequest.FindWork(agent.id(), job.id(), after, PAGE, NodeList.EMPTY, only, false, NodeList.EMPTY),
+                Work.class);
+        page.items()
+                .forEach(item -> routes.computeIfAbsent(item.target(), _ -> new ArrayDeque<>())
+                        .add(item));
+        waiting += page.items().size();
+        return page.resumeAfter();
+    }
+
+    private void workDownTo(int left) {
+        while (waiting > left && isListed()) {
+            plan();
+            send();
+        }
+    }
+
+    private void finish() {
+        workDownTo(0);
         while (!due.isEmpty()) {
             send();
         }
+        routes.clear();
+        waiting = 0;
     }
 
     /** Its count of the streams that are left changes with every heartbeat. */

@@ -1,5 +1,6 @@
 package io.streamlift.workload.registry;
 
+import java.util.ArrayList;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
@@ -22,6 +23,10 @@ final class PretendNode implements AutoCloseable {
     private final PretendLink link;
     private final PretendAgent agent;
     private final Ledger ledger;
+
+    /** The streams that it moves first, in an order that has nothing to do with their names. Complete before it serves. */
+    private final List<StreamName> busy = new ArrayList<>();
+
     private volatile boolean working;
 
     /** Joins the cluster, and beats from then on. */
@@ -37,6 +42,10 @@ final class PretendNode implements AutoCloseable {
 
     PretendAgent agent() {
         return agent;
+    }
+
+    void addBusy(StreamName stream) {
+        busy.add(stream);
     }
 
     /** Whether it is in the middle of a job. */
@@ -94,7 +103,7 @@ final class PretendNode implements AutoCloseable {
         while (true) {
             for (Job job : agent.jobs()) {
                 working = true;
-                new PretendMover(link, agent, ledger, job).run();
+                new PretendMover(link, agent, ledger, job).run(busy);
                 working = false;
             }
             PretendLink.pause(TimeUnit.MILLISECONDS.toNanos(300));
