@@ -17,7 +17,7 @@
 #include <unistd.h>
 
 /* While it is armed, the disk fills by itself at the first write to a kind of file that $SHIM_SPARED does not list, as "/a/b/".
-   That kind is then the victim. */
+   That kind is then the victim. If $SHIM_PARITY is 0 or 1, only kinds whose lengths have that parity count. */
 static volatile struct { int64_t full, armed; char victim[240]; } *control;
 static const char *disk;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
@@ -36,6 +36,8 @@ static void fill_unless_spared(const char *name) {
   for (; *name && length < sizeof kind - 2; name++)
     if (!isdigit(*name)) kind[length++] = *name;
   kind[length] = '/';
+  int parity = atoi(getenv("SHIM_PARITY"));
+  if (parity >= 0 && (int) (length - 1) % 2 != parity) return;
   pthread_mutex_lock(&lock);
   if (!control->full && !strstr(getenv("SHIM_SPARED"), kind)) {
     memcpy((char *) control->victim, kind + 1, length - 1);

@@ -11,9 +11,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -34,24 +33,37 @@ class FullDiskTest {
     /** The kinds of file that have found no room so far. */
     private final List<String> victims = new ArrayList<>();
 
+    private int parity = ShimmedServer.ANY_PARITY;
+
     @Test
     void aMemberThatRestarts() throws Exception {
         sweepMember(false);
         assertThat(victims).contains(".raft-meta.draft", ".member.properties.draft");
     }
 
-    /** It restarts a member twice for each of some twenty kinds of file. Each step has the usual patience. */
     @Test
-    @Timeout(value = 10, unit = TimeUnit.MINUTES)
     void aMemberThatJoinsOnAnEmptyDirectory() throws Exception {
+        sweepHalfOfAJoin(0);
+    }
+
+    @Test
+    void aMemberThatJoinsOnAnEmptyDirectoryAtTheOtherKinds() throws Exception {
+        sweepHalfOfAJoin(1);
+    }
+
+    /** A join writes some twenty kinds of file, and each takes two restarts. Two tests share them by the lengths of their names. */
+    private void sweepHalfOfAJoin(int half) throws Exception {
+        parity = half;
         sweepMember(true);
         assertThat(victims)
-                .contains(
-                        "raft-meta.tmp",
-                        "raft-meta.conf.tmp",
-                        ".member.properties.draft",
-                        ".raft-meta.draft",
-                        ".raft-meta.conf.copy.draft");
+                .containsAll(Stream.of(
+                                "raft-meta.tmp",
+                                "raft-meta.conf.tmp",
+                                ".member.properties.draft",
+                                ".raft-meta.draft",
+                                ".raft-meta.conf.copy.draft")
+                        .filter(kind -> kind.length() % 2 == half)
+                        .toList());
     }
 
     @Test
@@ -120,7 +132,7 @@ class FullDiskTest {
 
     /** Returns once the server is ready again. Says false if it wrote no kind of file that had not been tried. */
     private boolean fillAtTheNextKind(ShimmedServer server, Step start) throws Exception {
-        server.fillDiskAtAKindBesides(victims);
+        server.fillDiskAtAKindBesides(victims, parity);
         start.run();
         eventually(
                 server + " is ready, or its disk is full",

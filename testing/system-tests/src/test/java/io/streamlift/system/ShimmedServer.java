@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A real server with {@code full-disk.c} preloaded, which can fill its disk and gives it a source address of its own. It needs no root. */
 final class ShimmedServer implements AutoCloseable {
+    static final int ANY_PARITY = -1;
+
     private static final int FULL = 0;
     private static final int ARMED = 8;
     private static final int VICTIM = 16;
@@ -41,6 +43,7 @@ final class ShimmedServer implements AutoCloseable {
     private final Reaper reaper = new Reaper();
     private @Nullable Process process;
     private List<String> spared = List.of();
+    private int parity = ANY_PARITY;
 
     ShimmedServer(Path root, String name, int number) throws IOException, InterruptedException {
         this.name = name;
@@ -78,6 +81,7 @@ final class ShimmedServer implements AutoCloseable {
         builder.environment().put("SHIM_DISK", data + "/");
         builder.environment().put("SHIM_SOURCE", source);
         builder.environment().put("SHIM_SPARED", "/" + String.join("/", spared) + "/");
+        builder.environment().put("SHIM_PARITY", Integer.toString(parity));
         process = builder.start();
         reaper.watch(process);
     }
@@ -117,8 +121,9 @@ final class ShimmedServer implements AutoCloseable {
         control(FULL, numberOf(1));
     }
 
-    /** The disk fills when the next process first writes to a kind of file that is not one of these. */
-    void fillDiskAtAKindBesides(List<String> kinds) throws IOException {
+    /** The disk fills when the next process first writes to a kind of file that is not one of these, and whose name's length has that parity. */
+    void fillDiskAtAKindBesides(List<String> kinds, int lengthParity) throws IOException {
+        parity = lengthParity;
         spared = List.copyOf(kinds);
         control(ARMED, numberOf(1));
     }
