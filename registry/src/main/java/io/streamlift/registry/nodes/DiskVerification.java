@@ -97,7 +97,7 @@ final class DiskVerification {
         DiskStanding standing = standingOf(nodes.get(id));
         NodeList owed = beat.health().uncompared();
         return standing == DiskStanding.VOUCHED
-                        && tables.globals.hasFourthVersion()
+                        && !tables.globals.replays(OldRule.NO_EXCLUSIONS)
                         && !owed.isEmpty()
                         && tables.census.sum(shape -> mayGoOnWithoutAPeer(shape, id) && owed.count(shape::lists) > 0)
                                 == 0
@@ -267,7 +267,7 @@ final class DiskVerification {
             disk.bootedProcess = boot.process();
         }
         // A farewell shows that this disk has all that the one had which was vouched for.
-        boolean keepsVouch = tables.globals.hasFourthVersion()
+        boolean keepsVouch = !tables.globals.replays(OldRule.VOUCH_ENDS_AT_A_STOP)
                 && whole
                 && node.farewell
                 && disk.vouchedBoot == node.boot

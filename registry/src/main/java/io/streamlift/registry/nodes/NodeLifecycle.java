@@ -142,9 +142,9 @@ public final class NodeLifecycle {
     }
 
     private List<NodeList> slotsWithout(int id) {
-        return nodes.hasFourthVersion()
-                ? SlotTables.handOver(nodes.slots(), id, nodes.get(id).info.zone(), lasting())
-                : SlotTables.without(nodes.slots(), id, lasting());
+        return nodes.replays(OldRule.SLOTS_LEFT_TO_REPLICAS)
+                ? SlotTables.without(nodes.slots(), id, lasting())
+                : SlotTables.handOver(nodes.slots(), id, nodes.get(id).info.zone(), lasting());
     }
 
     public void spreadSlots() {

@@ -189,10 +189,10 @@ public final class SoleCopies {
             lost += streams;
         } else if (nodes.wouldBeLostWith(quorum, node.id())) {
             doomed += streams;
-            doomedReplicated +=
-                    quorum.majority(id -> id != node.id()) || (nodes.hasFourthVersion() && shape.isOwedAThirdMember())
-                            ? streams
-                            : 0;
+            doomedReplicated += quorum.majority(id -> id != node.id())
+                            || (!nodes.replays(OldRule.OWED_FACTOR_OVERLOOKED) && shape.isOwedAThirdMember())
+                    ? streams
+                    : 0;
         } else if (nodes.needsRecoveryWithout(quorum, node.id())) {
             stranded += streams;
         } else if (quorum.contains(node.id()) && nodes.hasFifthVersion() && shape.needsEveryMember()) {
@@ -258,9 +258,9 @@ public final class SoleCopies {
 
     /** The last report of a peer that has just been vouched for may be from before that. */
     private static boolean isNeededBy(NodeTable nodes, int node, NodeEntry peer) {
-        boolean isVouchedFor = nodes.hasFourthVersion()
-                ? nodes.mayExclude(peer.id())
-                : !nodes.replays(OldRule.VOUCHES_BY_ATTEMPT) && peer.isUp() && peer.disk.vouchedBoot == peer.boot;
+        boolean isVouchedFor = nodes.replays(OldRule.NO_EXCLUSIONS)
+                ? !nodes.replays(OldRule.VOUCHES_BY_ATTEMPT) && peer.isUp() && peer.disk.vouchedBoot == peer.boot
+                : nodes.mayExclude(peer.id());
         return !isVouchedFor && needsWordOf(node, peer);
     }
 

@@ -3,6 +3,7 @@ package io.streamlift.registry.nodes;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.DiskWatermark;
 import io.streamlift.protocol.registry.NodeRequest.Boot;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.DiskEvidence;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -90,7 +91,7 @@ final class ThirdVersionVouches {
     void note(DiskEvidence disk, long bootedMillis) {
         DiskWatermark found = disk.unproven;
         if (found != null
-                && !tables.globals.hasFourthVersion()
+                && tables.globals.replays(OldRule.NO_EXCLUSIONS)
                 && disk.vouchedFor.stream().noneMatch(each -> each.found().equals(found))) {
             disk.vouchedFor = Stream.concat(
                             disk.vouchedFor.stream().skip(disk.vouchedFor.size() < MAX_VOUCHES ? 0 : 1),

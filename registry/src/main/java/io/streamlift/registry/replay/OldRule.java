@@ -2,6 +2,7 @@ package io.streamlift.registry.replay;
 
 import static io.streamlift.protocol.cluster.ClusterVersion.FIRST;
 import static io.streamlift.protocol.cluster.ClusterVersion.SECOND;
+import static io.streamlift.protocol.cluster.ClusterVersion.THIRD;
 
 /** Each way in which a cluster version that is no longer served treated a command differently. It names the last version that did so. */
 public enum OldRule {
@@ -81,7 +82,43 @@ public enum OldRule {
     RESTORES_UNRECORDED(SECOND),
 
     /** Members kept no digest of their state. See {@code SecondReleaseDivergence}. */
-    NO_DIGESTS(SECOND);
+    NO_DIGESTS(SECOND),
+
+    /** No stream went on without a member by an exclusion, and a vouch covered a disk instead. See {@code ThirdVersionVouches}. */
+    NO_EXCLUSIONS(THIRD),
+
+    /** A vouch ended when its node stopped, even cleanly. */
+    VOUCH_ENDS_AT_A_STOP(THIRD),
+
+    /** The checks of a retirement and of a drain went by a stream's present factor, and not by the one that it was owed. */
+    OWED_FACTOR_OVERLOOKED(THIRD),
+
+    /** The slots of a node that left each went to their first replica. */
+    SLOTS_LEFT_TO_REPLICAS(THIRD),
+
+    /** A running node was not checked against the cluster's version. */
+    OLD_NODES_RUN_ON(THIRD),
+
+    /** A node's row did not say when it had stopped being slow. */
+    RELIEF_UNRECORDED(THIRD),
+
+    /** A wave with {@code onto} did not give each sender a few targets of its own. */
+    ONTO_IGNORES_SENDERS(THIRD),
+
+    /** A wave that a later one took over whole was counted again by a sweep. */
+    OVERRULED_WAVES_SWEPT(THIRD),
+
+    /** A job did not say how many moves its node may have open. */
+    OPEN_MOVES_UNLIMITED(THIRD),
+
+    /** Only the whole cluster had a default factor, and no wave left one. */
+    ONE_DEFAULT_FACTOR(THIRD),
+
+    /** Changes were not recorded in an audit trail. */
+    NO_AUDIT_TRAIL(THIRD),
+
+    /** The feed, maintenance, a rebuild, the notes of backups, and limited or restored tokens were refused. */
+    FOURTH_VERSION_REQUESTS_REFUSED(THIRD);
 
     private final int lastVersion;
 

@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.AuditNote;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.AuditTable.Section;
 import io.streamlift.registry.table.Tables;
 import java.util.OptionalLong;
@@ -22,7 +23,7 @@ record AuditTrail(Tables tables) {
     RegistryReply record(Actor actor, long delegate, AdminRequest change, Supplier<RegistryReply> make) {
         OptionalLong before = versionOfSubject(change);
         RegistryReply reply = make.get();
-        if (tables.globals.hasFourthVersion()
+        if (!tables.globals.replays(OldRule.NO_AUDIT_TRAIL)
                 && isSuccess(reply)
                 && (before.isEmpty() || !before.equals(versionOfSubject(change)))) {
             add(
@@ -35,7 +36,7 @@ record AuditTrail(Tables tables) {
     }
 
     RegistryReply add(NodeRequest.AddAuditNotes request) {
-        require(tables.globals.hasFourthVersion(), "the audit trail begins with 'cluster finalize'");
+        require(!tables.globals.replays(OldRule.NO_AUDIT_TRAIL), "the audit trail begins with 'cluster finalize'");
         require(tables.nodes.exists(request.node()), "there is no node " + request.node());
         if (tables.audit.takeBatch(request.node(), request.process(), request.batch())) {
             for (AuditNote note : request.notes()) {

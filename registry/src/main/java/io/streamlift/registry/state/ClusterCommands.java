@@ -54,7 +54,9 @@ final class ClusterCommands {
     /** The machine that made it may have a clock that is ahead, and would then hide that later backups have failed. */
     Done noteBackup(AdminRequest.ReportBackup report) {
         GoodBackup backup = report.backup();
-        require(tables.globals.hasFourthVersion(), "backups are noted only after 'cluster finalize'");
+        require(
+                !tables.globals.replays(OldRule.FOURTH_VERSION_REQUESTS_REFUSED),
+                "backups are noted only after 'cluster finalize'");
         require(
                 report.part() >= 1 && report.part() <= report.parts() && report.parts() <= MAX_BACKUP_PARTS,
                 "no backup has such a part");
@@ -65,7 +67,9 @@ final class ClusterCommands {
     }
 
     Done setMaintenance(SetMaintenance request) {
-        require(nodes.hasFourthVersion(), "a node can be put into maintenance only after 'cluster finalize'");
+        require(
+                !nodes.replays(OldRule.FOURTH_VERSION_REQUESTS_REFUSED),
+                "a node can be put into maintenance only after 'cluster finalize'");
         require(
                 request.millis() >= 0 && request.millis() <= SetMaintenance.MAX_MILLIS,
                 "maintenance lasts a day at most");

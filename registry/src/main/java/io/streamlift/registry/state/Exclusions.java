@@ -14,6 +14,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.NodeRegistration;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Tables;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class Exclusions {
         StreamRecord record = row.record();
         NodeList staying =
                 record.quorum().filter(id -> change.staying().stream().anyMatch(disk -> disk.node() == id));
-        if (!tables.globals.hasFourthVersion()
+        if (tables.globals.replays(OldRule.NO_EXCLUSIONS)
                 || change.exclusion().epoch() != record.epoch() + 1
                 || !(record.isMoving() ? record.factor() == 1 && !staying.isEmpty() : mayStay(staying, change, row))
                 || tables.nodes.needsRecovery(record.quorum())
@@ -117,7 +118,8 @@ final class Exclusions {
 
     /** Whether the node's copy may have events that the stream has gone on without. */
     boolean mustSave(int node, MayFree question, Row row) {
-        Exclusion exclusion = tables.globals.hasFourthVersion() ? exclusionOf(node, question.stream(), row) : null;
+        Exclusion exclusion =
+                tables.globals.replays(OldRule.NO_EXCLUSIONS) ? null : exclusionOf(node, question.stream(), row);
         return exclusion != null
                 && (!question.last().isKnown() || exclusion.isOutrankedBy(question.copyEpoch(), question.last()));
     }

@@ -6,6 +6,7 @@ import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Tables;
 import java.util.List;
 
@@ -21,7 +22,9 @@ record FactorDefaultCommands(Tables tables) {
 
     RegistryReply set(FactorDefault wanted) {
         String prefix = wanted.prefix();
-        require(tables.globals.hasFourthVersion(), "a prefix can have a default factor only after 'cluster finalize'");
+        require(
+                !tables.globals.replays(OldRule.ONE_DEFAULT_FACTOR),
+                "a prefix can have a default factor only after 'cluster finalize'");
         // An empty one would most likely come from a script's unset variable.
         require(!prefix.isEmpty(), "the prefix is empty; leave it out to set the whole cluster's default factor");
         if (!tables.globals.hasFifthVersion()) {
@@ -44,7 +47,7 @@ record FactorDefaultCommands(Tables tables) {
      */
     void requireRoomFor(WaveSpec spec) {
         String prefix = spec.selection().prefix();
-        if (tables.globals.hasFourthVersion() && spec.setsDefault() && !prefix.isEmpty()) {
+        if (!tables.globals.replays(OldRule.ONE_DEFAULT_FACTOR) && spec.setsDefault() && !prefix.isEmpty()) {
             boolean replaces = tables.factorDefaults.ofPrefixes().stream()
                     .anyMatch(each -> each.prefix().startsWith(prefix));
             if (!replaces || (tables.globals.hasFifthVersion() && spec.isDelegated())) {

@@ -8,6 +8,7 @@ import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.Tables;
@@ -27,7 +28,7 @@ final class FeedCommands {
 
     RegistryReply.Feed enable(AdminRequest.EnableFeed request, RecordChanges changes) {
         Rejection.require(
-                tables.globals.hasFourthVersion(),
+                !tables.globals.replays(OldRule.FOURTH_VERSION_REQUESTS_REFUSED),
                 "the feed needs cluster version 4. Upgrade every server, and run `streamlift cluster finalize`");
         Rejection.require(
                 request.partitions() >= 1 && request.partitions() <= FeedSetting.MAX_PARTITIONS,

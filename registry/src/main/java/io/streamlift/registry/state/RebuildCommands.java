@@ -25,6 +25,7 @@ import io.streamlift.registry.command.Rejection;
 import io.streamlift.registry.nodes.NodeLifecycle;
 import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.placement.SlotTables;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.DropTable;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
@@ -57,7 +58,8 @@ final class RebuildCommands {
     RegistryReply apply(AdminRequest.Rebuild request) {
         if (tables.rebuild.id() == null && request.step() instanceof RebuildStep.Begin begin) {
             require(
-                    tables.globals.hasFourthVersion() && nodes.all().isEmpty(),
+                    !tables.globals.replays(OldRule.FOURTH_VERSION_REQUESTS_REFUSED)
+                            && nodes.all().isEmpty(),
                     "this registry is in use. A rebuild needs new members, started with --create on empty directories");
             tables.rebuild.begin(
                     request.id(), begin.formerClusters(), begin.feed().id());

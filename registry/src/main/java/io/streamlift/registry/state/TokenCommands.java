@@ -9,6 +9,7 @@ import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryReply.Tokens;
 import io.streamlift.protocol.registry.StoredPrefixes;
 import io.streamlift.registry.command.Rejection;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Tables;
 import io.streamlift.registry.table.TokenTable;
 import java.util.List;
@@ -41,7 +42,9 @@ final class TokenCommands {
 
     /** A full table may have forgotten a token with that id or digest, and nodes and tickets rely on neither coming back. */
     Tokens restore(TokenInfo saved) {
-        require(tables.globals.hasFourthVersion(), "tokens can be restored only after 'cluster finalize'");
+        require(
+                !tables.globals.replays(OldRule.FOURTH_VERSION_REQUESTS_REFUSED),
+                "tokens can be restored only after 'cluster finalize'");
         requireWellFormed(new CreateToken(saved.name(), saved.grants(), saved.digest()));
         requireValid(saved.limits());
         require(saved.id() > 0 && saved.id() <= MAX_RESTORED_ID, "no cluster has given out the id " + saved.id());
@@ -71,7 +74,9 @@ final class TokenCommands {
     }
 
     RegistryReply limit(long id, TokenLimits.Change change) {
-        require(tables.globals.hasFourthVersion(), "tokens can be limited only after 'cluster finalize'");
+        require(
+                !tables.globals.replays(OldRule.FOURTH_VERSION_REQUESTS_REFUSED),
+                "tokens can be limited only after 'cluster finalize'");
         TokenInfo token = tokens.get(id);
         if (token == null) {
             return new RegistryReply.NotFound("there is no token " + id);

@@ -109,7 +109,7 @@ final class WaveCommands {
 
     /** Repair grows a stream back to the factor that it had before an exclusion or a recovery. */
     private int highestFactorOf(Shape shape) {
-        int owed = tables.globals.hasFourthVersion() ? shape.owedFactor() : 0;
+        int owed = tables.globals.replays(OldRule.OWED_FACTOR_OVERLOOKED) ? 0 : shape.owedFactor();
         return Math.max(owed, Math.max(shape.quorum().size(), shape.next().size()));
     }
 

@@ -2,6 +2,7 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.registry.FactorDefault;
 import io.streamlift.protocol.stream.StreamName;
+import io.streamlift.registry.replay.OldRule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,7 @@ public final class FactorDefaultTable {
         if (decision.chosen.prefix().isEmpty()) {
             globals.defaultFactor = decision.chosen.factor();
         }
-        if (globals.hasFourthVersion()) {
+        if (!globals.replays(OldRule.ONE_DEFAULT_FACTOR)) {
             remember(decision);
             meta.put(Meta.key(Meta.Kind.FACTOR_DEFAULT, decision.chosen.prefix()), out -> {
                 decision.chosen.write(out);

@@ -80,11 +80,6 @@ public final class Globals {
         return rule.holdsAt(clusterVersion);
     }
 
-    /** Whether the rules that came after the third release apply. */
-    public boolean hasFourthVersion() {
-        return clusterVersion >= ClusterVersion.FOURTH;
-    }
-
     /** Whether the rules that came after the fourth release apply. */
     public boolean hasFifthVersion() {
         return clusterVersion >= ClusterVersion.FIFTH;

@@ -123,17 +123,13 @@ public final class NodeTable {
         return globals.hasFifthVersion();
     }
 
-    public boolean hasFourthVersion() {
-        return globals.hasFourthVersion();
-    }
-
     /**
      * Whether the operator's vouch lets the node's streams go on without the peers that it has yet to hear from. It does not while an
      * exclusion makes a stream need all members that have stayed, since one of those may be the only one with an event.
      */
     public boolean mayExclude(int id) {
         NodeEntry node = get(id);
-        return globals.hasFourthVersion()
+        return !globals.replays(OldRule.NO_EXCLUSIONS)
                 && node.isUp()
                 && node.disk.vouchedBoot == node.boot
                 && !node.health.witnesses().contains(id);
@@ -302,7 +298,9 @@ public final class NodeTable {
         PeerCut cutBefore = node.health.cut();
         boolean tookAppends = takesAppends(id);
         boolean hasFilled = health.full() && !node.health.full() && !globals.replays(OldRule.NODE_HISTORY_UNKEPT);
-        if (node.health.fitness() == Fitness.SLOW && health.fitness() != Fitness.SLOW && globals.hasFourthVersion()) {
+        if (node.health.fitness() == Fitness.SLOW
+                && health.fitness() != Fitness.SLOW
+                && !globals.replays(OldRule.RELIEF_UNRECORDED)) {
             node.relievedMillis = globals.nowMillis;
         }
         // Until a node has been through its replicas, only its last process knows who lags behind it.

@@ -2,6 +2,7 @@ package io.streamlift.registry.work;
 
 import io.streamlift.protocol.registry.Job;
 import io.streamlift.protocol.registry.WaveStatus;
+import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
 import java.util.ArrayList;
@@ -105,9 +106,9 @@ public final class JobBoard {
     private int shareOf(int most, List<Posting> all, Job.Kind kind) {
         BitSet workers = new BitSet();
         all.stream().filter(posting -> posting.job().kind() == kind).forEach(posting -> workers.or(posting.nodes()));
-        return tables.globals.hasFourthVersion()
-                ? Math.max(1, most / Math.max(1, workers.cardinality()))
-                : Job.NO_LIMIT;
+        return tables.globals.replays(OldRule.OPEN_MOVES_UNLIMITED)
+                ? Job.NO_LIMIT
+                : Math.max(1, most / Math.max(1, workers.cardinality()));
     }
 
     private List<Posting> post() {

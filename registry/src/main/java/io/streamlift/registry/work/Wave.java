@@ -205,7 +205,8 @@ public final class Wave {
 
     /** A wave that selects by node has one sender, whose streams must be spread over all the nodes of {@code onto}. */
     NodeList usualOnto(int slot) {
-        boolean bySender = globals.hasFourthVersion() && spec.selection().node() == null;
+        boolean bySender = !globals.replays(OldRule.ONTO_IGNORES_SENDERS)
+                && spec.selection().node() == null;
         return ontoTable.rows(nodes.placement(), nodes.slots(), bySender).get(slot);
     }
 

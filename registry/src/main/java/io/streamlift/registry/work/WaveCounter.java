@@ -48,7 +48,7 @@ final class WaveCounter {
 
     /** Corrects the counts of the earlier upgrades that a new one overlaps. One that it takes over whole needs no sweep for that. */
     void makeWayFor(Wave upgrade) {
-        Predicate<Wave> isTakenOver = earlier -> tables.globals.hasFourthVersion()
+        Predicate<Wave> isTakenOver = earlier -> !tables.globals.replays(OldRule.OVERRULED_WAVES_SWEPT)
                 && upgrade.spec.selection().node() == null
                 && !sparesAny(upgrade)
                 && upgrade.range.covers(earlier.range);

@@ -166,7 +166,7 @@ public final class Waves {
                     .findFirst()
                     .orElse(wave.id);
         }
-        wave.setsDefault = tables.globals.hasFourthVersion() && spec.setsDefault();
+        wave.setsDefault = !tables.globals.replays(OldRule.ONE_DEFAULT_FACTOR) && spec.setsDefault();
         all.put(wave.id, wave);
         dirty.add(wave);
         reindex();

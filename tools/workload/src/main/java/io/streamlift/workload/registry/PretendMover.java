@@ -1,6 +1,5 @@
 package io.streamlift.workload.registry;
 
-import org.jspecify.annotations.Nullable;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pretend node's pass over a job. Like a loop of a real node, it has one request under way, with the promotions that are due and as
@@ -66,7 +66,8 @@ final class PretendMover {
     /** Returns where the next page begins, or null at the end. */
     private @Nullable StreamName fetch(@Nullable StreamName after, List<StreamName> only) {
         Work page = link.insist(
-                new NodeRequest.FindWork(agent.id(), job.id(), after, PAGE, NodeList.EMPTY, only, false, NodeList.EMPTY),
+                new NodeRequest.FindWork(
+                        agent.id(), job.id(), after, PAGE, NodeList.EMPTY, only, false, NodeList.EMPTY),
                 Work.class);
         page.items()
                 .forEach(item -> routes.computeIfAbsent(item.target(), _ -> new ArrayDeque<>())

@@ -1,6 +1,5 @@
 package io.streamlift.workload.registry;
 
-import java.util.ArrayList;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.Job;
@@ -11,6 +10,7 @@ import io.streamlift.protocol.registry.RegistryReply.Records;
 import io.streamlift.protocol.registry.RegistryRequest;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.registry.link.RegistryLink;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
