@@ -22,7 +22,7 @@ final class Prefetcher {
     /** A smaller command is not worth waking a thread for. */
     private static final int MIN_BYTES = 1024;
 
-    private static final int THREADS = 2;
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
     /** {@code rows} is null if the state was closed at the time. */
     record Prepared(Command command, @Nullable ReadAhead rows) {}
@@ -47,9 +47,13 @@ final class Prefetcher {
         threads.allowCoreThreadTimeOut(true);
     }
 
+    static boolean takes(ByteString command) {
+        return command.size() >= MIN_BYTES;
+    }
+
     /** Takes a command that is about to enter the log, and may never be committed. Any thread. */
     void expect(ByteString bytes) {
-        if (bytes.size() < MIN_BYTES) {
+        if (!takes(bytes)) {
             return;
         }
         FutureTask<Prepared> task = new FutureTask<>(() -> prepare(bytes));
