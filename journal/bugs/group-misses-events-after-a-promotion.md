@@ -10,6 +10,6 @@
 
 Having the mirror enable the standby's feed would have made a later `feed enable` with other options fail, and would not have helped a worker that begins at the end. Telling every new group on a promoted cluster would have stopped those that are really new.
 
-**Limits.** A group that was made in the source's last moments has no note. Nor has any on a standby at version 4 that has never had a feed. A group that was deleted at the source keeps its note. The note has no progress, so a group that was further behind than the standby's feed keeps is not told, if that feed was on.
+**Limits.** A group that was made in the source's last moments has no note. Nor has any on a standby at version 4 that has never had a feed. A group that was deleted at the source keeps its note. [A later fix](lagging-group-is-not-told-after-a-promotion.md) gave the note the group's progress.
 
 **Tests.** `MirrorTest.aGroupOfTheSourceIsToldOnThePromotedStandbyThatItHasMissedNews`, and the two cases of an inherited group in `FeedGroupLifeTest`.

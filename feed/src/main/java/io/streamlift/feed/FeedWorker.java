@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One running worker of a {@link FeedGroup}. Close it before its client. */
 public final class FeedWorker implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(FeedWorker.class.getName());
     private static final long START_MILLIS = 30_000;
     private static final long CLOSE_MILLIS = 10_000;
 
@@ -192,6 +193,12 @@ public final class FeedWorker implements AutoCloseable {
         @Override
         public void failed(Response.Failure failure) {
             end(ClientHooks.exception(failure.code(), failure.message()));
+        }
+
+        @Override
+        public void broke(RuntimeException cause) {
+            LOG.log(System.Logger.Level.ERROR, "a worker of the feed has failed, and is ended", cause);
+            end(cause);
         }
     }
 }

@@ -37,6 +37,7 @@ final class Follower implements NoticeHandler {
     private final LagProbes probes;
     private final Lags lags;
     private final GroupNotes groupNotes;
+    private final GroupProgress groupProgress;
     private final GroupWorker worker;
 
     /** What the feed's worker waits for: that a report which says that a copy is owed has been stored. */
@@ -72,7 +73,8 @@ final class Follower implements NoticeHandler {
         nodes = new SourceNodes(context);
         probes = new LagProbes(context, nodes);
         lags = new Lags(context, streams, settings, first, reportedMillis);
-        groupNotes = new GroupNotes(context, first.group());
+        groupProgress = new GroupProgress(context, probes);
+        groupNotes = new GroupNotes(context, first.group(), groupProgress);
         owesCopy = first.phase() == Phase.COPYING;
         copiedThrough = first.copiedThrough();
         vouches = first.evidence().vouches();
@@ -85,6 +87,7 @@ final class Follower implements NoticeHandler {
     void tick() {
         worker.tick();
         groupNotes.tick();
+        groupProgress.tick();
         long nowMillis = context.nowMillis();
         if (context.watch().vouches() >= 0 && context.watch().vouches() != vouches) {
             vouches = context.watch().vouches();

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.streamlift.feed.core.GroupNames;
 import io.streamlift.feed.core.Inheritance;
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.registry.NewStream;
@@ -19,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves an {@link Inheritance} on the standby for each group of the source's feed. Their progress is not mirrored, and without the note a
+ * Leaves an {@link Inheritance} on the standby for each group of the source's feed. Their checkpoints are not mirrored, and without the note a
  * group would pass for a new one after a promotion, and silently miss what it had yet to handle (P10).
  */
 final class GroupNotes {
@@ -31,12 +30,14 @@ final class GroupNotes {
     private record Standing(RegistryReply.Feed feed, int version) {}
 
     private final MirrorContext context;
+    private final GroupProgress progress;
     private final Set<String> noted = new HashSet<>();
     private @Nullable StreamName after;
     private long dueMillis = Long.MIN_VALUE;
 
-    GroupNotes(MirrorContext context, String ownGroup) {
+    GroupNotes(MirrorContext context, String ownGroup, GroupProgress progress) {
         this.context = context;
+        this.progress = progress;
         noted.add(ownGroup);
     }
 
@@ -80,21 +81,23 @@ final class GroupNotes {
         Creations creations = new Creations(context.standby());
         return CompletableFuture.allOf(groups.stream()
                         .map(group -> write(creations, Inheritance.streamOf(group), note)
-                                .thenAccept(_ -> noted.add(group)))
+                                .thenAccept(_ -> {
+                                    noted.add(group);
+                                    progress.follow(group);
+                                }))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(_ -> true);
     }
 
     private CompletableFuture<Boolean> write(Creations creations, StreamName stream, Inheritance note) {
-        var random = context.driver().random();
-        UUID id = new UUID(random.nextLong(), random.nextLong());
+        UUID id = context.newId();
         return create(creations, stream, InternalStreams.FACTOR)
                 .thenCompose(_ -> context.standby().append(stream, 0, note.toEvent(id)));
     }
 
     /** Only the registry knows how many nodes take new streams. A note that is lost with its disks still counts as one. */
     private static CompletableFuture<Boolean> create(Creations creations, StreamName stream, int factor) {
-        CompletableFuture<Boolean> created = creations.create(new NewStream(stream, factor, Retention.EVERYTHING));
+        CompletableFuture<Boolean> created = creations.create(new NewStream(stream, factor, Setup.LAST_EVENT));
         return factor == 1 ? created : created.exceptionallyCompose(_ -> create(creations, stream, factor - 1));
     }
 }

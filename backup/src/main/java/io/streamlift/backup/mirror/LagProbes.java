@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a moment by which the standby has all that the source had acknowledged. It keeps asking the nodes for a moment by which the feed had
@@ -19,13 +20,15 @@ final class LagProbes {
     /** With more, every other is dropped, so that a mirror which is far behind still sees its lag fall. */
     private static final int MAX_PROBES = 64;
 
-    private record Ends(long millis, long[] positions, long[] storedMillis) {}
+    /** The source's partitions had all that was acknowledged before that moment below these positions. */
+    record Ends(long millis, long[] positions, long[] storedMillis) {}
 
     private final MirrorContext context;
     private final SourceNodes nodes;
     private List<Ends> unpassed = new ArrayList<>();
     private long dueMillis = Long.MIN_VALUE;
     private boolean asking;
+    private @Nullable Ends latest;
 
     LagProbes(MirrorContext context, SourceNodes nodes) {
         this.context = context;
@@ -42,6 +45,12 @@ final class LagProbes {
             passed = OptionalLong.of(unpassed.removeFirst().millis());
         }
         return passed;
+    }
+
+    /** The last probe, whether or not it has been passed. */
+    @Nullable
+    Ends latest() {
+        return latest;
     }
 
     private static boolean hasPassed(GroupWorker worker, Ends ends) {
@@ -87,5 +96,6 @@ final class LagProbes {
             }
         }
         unpassed.add(ends);
+        latest = ends;
     }
 }

@@ -30,6 +30,10 @@ record MirrorContext(
         return watch.factorFor(factor != 0 ? factor : theirs);
     }
 
+    UUID newId() {
+        return new UUID(driver.random().nextLong(), driver.random().nextLong());
+    }
+
     long nowMillis() {
         return driver.clockMillis().getAsLong();
     }

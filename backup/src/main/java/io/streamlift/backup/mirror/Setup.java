@@ -29,7 +29,7 @@ final class Setup {
 
     private static final int MAX_FIRST_EPOCH = 1_000_000;
     private static final int OWN_FACTOR = 3;
-    private static final Retention LAST_EVENT = new Retention(0, Retention.UNLIMITED, 1, false);
+    static final Retention LAST_EVENT = new Retention(0, Retention.UNLIMITED, 1, false);
 
     private final Link toSource;
     private final Link toStandby;

@@ -250,7 +250,14 @@ final class Deliveries implements Pacer.Queue {
             };
             driver.client()
                     .readUnlessDown(
-                            backlog.stream, from, limit, backward, READ_BYTES, READ_TIMEOUT_MILLIS, answered, isDown);
+                            backlog.stream,
+                            from,
+                            limit,
+                            backward,
+                            READ_BYTES,
+                            READ_TIMEOUT_MILLIS,
+                            driver.guarded(answered),
+                            driver.guarded(isDown));
         }
 
         private void caughtUp(boolean succeeded, int pageBytes) {
@@ -297,12 +304,10 @@ final class Deliveries implements Pacer.Queue {
         }
 
         private void hand(FeedItem item, Runnable noteHandled) {
-            if (!tenure.hasEnded()) {
-                handler.handle(item, tenure.receiptFor(() -> {
-                    noteHandled.run();
-                    end(false);
-                }));
-            }
+            tenure.hand(item, () -> {
+                noteHandled.run();
+                end(false);
+            });
         }
 
         private void end(boolean failed) {

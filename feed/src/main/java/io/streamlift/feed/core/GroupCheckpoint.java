@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,19 @@ public record GroupCheckpoint(
         return prefix;
     }
 
+    /** One for each partition, or none. They come last, and none take no bytes. */
+    static List<Long> readPositions(WireReader in) {
+        int count = in.hasMore() ? in.count() : 0;
+        requireSound(count <= FeedSetting.MAX_PARTITIONS);
+        return Stream.generate(() -> readPosition(in)).limit(count).toList();
+    }
+
+    static void writePositions(List<Long> positions, WireWriter out) {
+        if (!positions.isEmpty()) {
+            out.list(positions, (position, to) -> to.varint(position));
+        }
+    }
+
     private static long readPosition(WireReader in) {
         long position = in.varlong();
         requireSound(isPosition(position));
@@ -115,6 +129,11 @@ public record GroupCheckpoint(
         if (!isSound) {
             throw new MalformedException("it names a stream or a position that the group cannot have");
         }
+    }
+
+    /** Whether the group has handled all notices before that position, of which the last was stored at that time. */
+    public boolean hasHandled(long end, long storedMillis) {
+        return !cursor.followsGap() && cursor.position() >= end && oldestMillis > storedMillis;
     }
 
     GroupCheckpoint markedAs(long group) {

@@ -55,7 +55,7 @@ public final class GroupDeletion {
             return head.end() > 0 ? Pending.of(mayHaveBegun) : disinherit();
         }
         GroupRecord deleting = record == null
-                ? new GroupRecord(State.DELETING, driver.newOwner(), "", false, false)
+                ? new GroupRecord(State.DELETING, driver.newOwner(), "", false, false, List.of())
                 : record.in(State.DELETING);
         return streams.change(head, deleting).orElse(this::noteDoubt).then(changed -> delete(changed, leases));
     }

@@ -24,7 +24,7 @@ final class GroupJoin {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Driver driver;
-    private final long feedId;
+    private final FeedSetting feed;
     private final GroupWorker.Group group;
     private final GroupStreams streams;
     private final int vouchesSoFar;
@@ -34,7 +34,7 @@ final class GroupJoin {
     /** With {@code needsFirstNotice}, a group from the start has missed news if any notice has expired. */
     GroupJoin(Driver driver, FeedSetting feed, GroupWorker.Group group, int vouchesSoFar, boolean needsFirstNotice) {
         this.driver = driver;
-        feedId = feed.id();
+        this.feed = feed;
         this.group = group;
         this.vouchesSoFar = vouchesSoFar;
         this.needsFirstNotice = needsFirstNotice;
@@ -114,8 +114,10 @@ final class GroupJoin {
      */
     private Pending<Long> create(Head head, List<LeaseSummary> leases, @Nullable Inheritance inherited) {
         boolean fromStart = group.fromStart() || inherited != null;
-        boolean followsGap = inherited != null && inherited.feed() != feedId;
-        var creating = new GroupRecord(State.CREATING, driver.newOwner(), group.prefix(), fromStart, followsGap);
+        List<Long> owedFrom = inherited == null ? List.of() : inherited.owedFromIn(feed);
+        boolean followsGap = inherited != null && owedFrom.isEmpty();
+        var creating =
+                new GroupRecord(State.CREATING, driver.newOwner(), group.prefix(), fromStart, followsGap, owedFrom);
         return streams.change(head, creating)
                 .then(changed -> (inherited == null ? Pending.of(0L) : streams.takeInheritance())
                         .orElse(ignored -> Pending.of(0L))
@@ -132,7 +134,7 @@ final class GroupJoin {
         if (!group.mayCreate() && incarnation != group.incarnation()) {
             return deleted();
         }
-        return streams.change(head, new GroupRecord(State.LIVE, incarnation, group.prefix(), false, false))
+        return streams.change(head, new GroupRecord(State.LIVE, incarnation, group.prefix(), false, false, List.of()))
                 .map(ignored -> incarnation);
     }
 
@@ -144,18 +146,21 @@ final class GroupJoin {
         return streams.forEachPartition(index -> leases.get(index).belongsTo(record.incarnation())
                         ? Pending.of(0L)
                         : streams.partition(index)
-                                .then(kept -> streams.changeLease(index, leases.get(index), firstLease(record, kept))))
+                                .then(kept ->
+                                        streams.changeLease(index, leases.get(index), firstLease(record, index, kept))))
                 .then(ignored -> streams.change(head, record.in(State.LIVE)))
                 .map(ignored -> record.incarnation());
     }
 
-    private LeaseEvent firstLease(GroupRecord record, Response.Retained partition) {
+    private LeaseEvent firstLease(GroupRecord record, int index, Response.Retained partition) {
         long end = partition.nextPosition();
+        long mayBeginBy = index < record.owedFrom().size() ? record.owedFrom().get(index) : end;
         GroupCheckpoint.Cursor cursor = !record.fromStart()
                 ? GroupCheckpoint.Cursor.at(end)
                 : needsFirstNotice
                         ? GroupCheckpoint.Cursor.at(0)
-                        : new GroupCheckpoint.Cursor(partition.firstPosition(), null, end, record.followsGap());
+                        : new GroupCheckpoint.Cursor(
+                                Math.min(partition.firstPosition(), mayBeginBy), null, mayBeginBy, record.followsGap());
         int vouches = record.fromStart() ? 0 : vouchesSoFar;
         var first =
                 new GroupCheckpoint(record.incarnation(), record.prefix(), cursor, List.of(), Long.MAX_VALUE, vouches);

@@ -6,6 +6,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.MalformedException;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * Says whether a group exists, and which of the groups of that name it is. It is the last event of a stream, and each change is an append
@@ -13,8 +14,10 @@ import io.streamlift.protocol.wire.WireWriter;
  *
  * @param incarnation a positive number that is drawn at random for each creation. So it tells the groups of two feeds apart too
  * @param fromStart with {@code followsGap}, how a creation is to begin the checkpoints
+ * @param owedFrom while an inherited group is being created, the position in each partition from which it must miss nothing; or empty
  */
-public record GroupRecord(State state, long incarnation, String prefix, boolean fromStart, boolean followsGap) {
+public record GroupRecord(
+        State state, long incarnation, String prefix, boolean fromStart, boolean followsGap, List<Long> owedFrom) {
     static final String TYPE = "group";
 
     private static final int FORMAT = 1;
@@ -42,7 +45,12 @@ public record GroupRecord(State state, long incarnation, String prefix, boolean 
             throw new MalformedException("its format is unknown");
         }
         GroupRecord read = new GroupRecord(
-                in.oneOf(State.values()), in.varlong(), GroupCheckpoint.readPrefix(in), in.bool(), in.bool());
+                in.oneOf(State.values()),
+                in.varlong(),
+                GroupCheckpoint.readPrefix(in),
+                in.bool(),
+                in.bool(),
+                GroupCheckpoint.readPositions(in));
         if (read.incarnation <= 0) {
             throw new MalformedException("it names no incarnation");
         }
@@ -54,7 +62,7 @@ public record GroupRecord(State state, long incarnation, String prefix, boolean 
     }
 
     GroupRecord in(State next) {
-        return new GroupRecord(next, incarnation, prefix, fromStart, followsGap);
+        return new GroupRecord(next, incarnation, prefix, fromStart, followsGap, List.of());
     }
 
     byte[] encode() {
@@ -65,6 +73,7 @@ public record GroupRecord(State state, long incarnation, String prefix, boolean 
         out.string(prefix);
         out.bool(fromStart);
         out.bool(followsGap);
+        GroupCheckpoint.writePositions(owedFrom, out);
         return out.toByteArray();
     }
 }

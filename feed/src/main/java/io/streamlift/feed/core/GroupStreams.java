@@ -111,7 +111,7 @@ final class GroupStreams {
                         Request.ANY_POSITION,
                         RetentionChange.NONE,
                         StreamEnd.TIMEOUT_MILLIS,
-                        answer::succeed);
+                        driver.guarded(answer::succeed));
         return answer.then(response -> expect(Response.Retained.class, response));
     }
 
@@ -133,7 +133,7 @@ final class GroupStreams {
     private Pending<Long> append(StreamName stream, long end, String type, byte[] data) {
         Pending<Response> answer = new Pending<>();
         EventBlock events = EventBlock.of(List.of(driver.event(type, data)));
-        driver.client().append(stream, end, events, StreamEnd.TIMEOUT_MILLIS, answer::succeed);
+        driver.client().append(stream, end, events, StreamEnd.TIMEOUT_MILLIS, driver.guarded(answer::succeed));
         return answer.then(response -> expect(Response.Appended.class, response))
                 .map(Response.Appended::nextPosition);
     }

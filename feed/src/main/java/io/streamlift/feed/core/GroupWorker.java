@@ -50,6 +50,7 @@ public final class GroupWorker {
     private final Driver driver;
     private final FeedSetting feed;
     private final Group group;
+    private final Handler application;
     private final Handler handler;
     private final long self;
     private final GroupJoin join;
@@ -70,10 +71,12 @@ public final class GroupWorker {
     private boolean takesAll;
     private boolean exists;
     private boolean stopped;
+    private boolean broken;
 
     /** A group that this worker makes is not told of the first {@code vouchesSoFar}, unless it begins from the start. */
-    public GroupWorker(Driver driver, FeedSetting feed, int vouchesSoFar, Group group, Room room, Handler application) {
-        this.driver = driver;
+    public GroupWorker(Driver host, FeedSetting feed, int vouchesSoFar, Group group, Room room, Handler application) {
+        driver = host.guardedBy(this::runGuarded);
+        this.application = application;
         this.feed = feed;
         this.group = group;
         handler = new Handler() {
@@ -111,6 +114,10 @@ public final class GroupWorker {
     }
 
     public void tick() {
+        runGuarded(this::advance);
+    }
+
+    private void advance() {
         if (!stopped && driver.nowMillis() >= joinDueMillis) {
             attemptJoin();
         }
@@ -137,7 +144,7 @@ public final class GroupWorker {
                     .administer(
                             new AdminRequest.GetFeed(),
                             StreamEnd.TIMEOUT_MILLIS,
-                            answer -> takeSetting(question, answer));
+                            driver.guarded(answer -> takeSetting(question, answer)));
         }
     }
 
@@ -168,10 +175,10 @@ public final class GroupWorker {
             stopped = true;
             releasing = shares.size();
             for (Share share : shares) {
-                share.close(() -> {
+                runGuarded(() -> share.close(() -> {
                     releasing--;
                     runIfClosed();
-                });
+                }));
             }
         }
         runIfClosed();
@@ -179,7 +186,27 @@ public final class GroupWorker {
 
     /** A worker that is closing waits for the application no longer. */
     public void releaseNow() {
-        shares.forEach(Share::release);
+        runGuarded(() -> shares.forEach(Share::release));
+    }
+
+    /**
+     * A worker goes by what its group's token has written, on a thread that serves other callers too, and in a node a thread that dies ends
+     * the process. So a throw ends only this worker. It may have left its progress half changed, so that is not saved.
+     */
+    private void runGuarded(Runnable task) {
+        if (broken) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            broken = true;
+            stopped = true;
+            shares.forEach(Share::abandon);
+            releasing = 0;
+            application.broke(e);
+            runIfClosed();
+        }
     }
 
     private void attemptJoin() {

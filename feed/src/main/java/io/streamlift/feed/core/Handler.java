@@ -12,4 +12,9 @@ public interface Handler {
 
     /** The worker has stopped for good. */
     void failed(Response.Failure failure);
+
+    /** The worker's own code has thrown. It has stopped for good, and has saved nothing since. */
+    default void broke(RuntimeException cause) {
+        throw cause;
+    }
 }

@@ -163,6 +163,12 @@ final class Lease {
         }
     }
 
+    /** Writes nothing more. */
+    void abandon() {
+        closed = true;
+        afterRelease = null;
+    }
+
     boolean mayWrite() {
         return !busy && !mustRead && !closed;
     }
@@ -244,7 +250,7 @@ final class Lease {
         busy = true;
         long sentMillis = driver.nowMillis();
         EventBlock events = EventBlock.of(List.of(driver.event(LeaseEvent.TYPE, next.encode())));
-        driver.client().append(stream, end, events, StreamEnd.TIMEOUT_MILLIS, response -> {
+        driver.client().append(stream, end, events, StreamEnd.TIMEOUT_MILLIS, driver.guarded(response -> {
             if (response instanceof Response.Appended appended) {
                 renewedMillis = next.owner() == self ? sentMillis : Long.MIN_VALUE;
                 saw(appended.nextPosition(), next);
@@ -256,7 +262,7 @@ final class Lease {
             }
             busy = false;
             finishRelease();
-        });
+        }));
     }
 
     private void saw(long newEnd, LeaseEvent newLast) {

@@ -104,17 +104,20 @@ final class PartitionReader {
 
     /** Tells the group of them, unless it has been told. */
     void noteVouches(int vouches) {
-        if (vouches > toldVouches && !tellingOfVouch && !tenure.hasEnded()) {
+        if (vouches > toldVouches && !tellingOfVouch) {
             tellingOfVouch = true;
-            handler.handle(new FeedItem.Vouched(vouches), tenure.receiptFor(() -> {
+            tenure.hand(new FeedItem.Vouched(vouches), () -> {
                 toldVouches = vouches;
                 tellingOfVouch = false;
-            }));
+            });
         }
     }
 
-    void tick(long safeUntilMillis) {
-        tenure.extendTo(safeUntilMillis);
+    void heed(Lease lease) {
+        tenure.tick(lease.safeUntilMillis(), lease.isAskedFor());
+    }
+
+    void tick() {
         if (tail == null && arrived.isEmpty() && !tenure.hasEnded() && driver.nowMillis() >= reopenMillis) {
             tail = driver.client()
                     .subscribe(
@@ -127,7 +130,7 @@ final class PartitionReader {
                             0,
                             windowBytes,
                             TAIL_TIMEOUT_MILLIS,
-                            this::heard);
+                            driver.guarded(this::heard));
         }
         deliveries.tick();
         takeIn();
@@ -182,10 +185,10 @@ final class PartitionReader {
             long position = arrived.element().position();
             if (cursor.hasMissedNews(position)) {
                 tellingOfGap = true;
-                handler.handle(new FeedItem.FellBehind(index), tenure.receiptFor(() -> {
+                tenure.hand(new FeedItem.FellBehind(index), () -> {
                     cursor = Cursor.at(position);
                     tellingOfGap = false;
-                }));
+                });
             } else if (position > cursor.position()) {
                 cursor = new Cursor(position, null, cursor.mayBeginBy(), false);
             } else {

@@ -4,7 +4,7 @@ package io.streamlift.feed.core;
 public interface Receipt {
     /**
      * To be called on any thread, just before the application sees the item. If the answer is no, the worker may have lost the partition,
-     * and the item must be dropped. Otherwise the partition stays with this worker until one of the methods below is called.
+     * and the item must be dropped. It comes again, here or at another worker. Otherwise the partition stays with this worker until one of the methods below is called.
      */
     boolean begin();
 

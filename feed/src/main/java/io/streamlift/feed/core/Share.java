@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in one partition: the group's lease of it, and a reader while the worker holds that. A reader stops when the lease is
- * lost, is asked for, or may have expired. The share then waits until the application has finished the items that it began, and only
+ * lost or may have expired, or as its {@link Tenure} decides if it is asked for. The share then waits until the application has finished the items that it began, and only
  * afterwards hands the lease over, frees it, or reads on.
  */
 final class Share implements Lease.Holder {
@@ -51,15 +51,15 @@ final class Share implements Lease.Holder {
 
     void tick(boolean mayTake) {
         lease.tick();
-        if (reader != null && lease.isAskedFor()) {
-            reader.stop();
+        if (reader != null) {
+            reader.heed(lease);
         }
         if (reader != null && reader.isOver()) {
             endReader(reader);
         }
         countCheckpoints();
         if (reader != null) {
-            reader.tick(lease.safeUntilMillis());
+            reader.tick();
             if (index == 0) {
                 reader.noteVouches(worker.vouches().count());
             }
@@ -114,6 +114,15 @@ final class Share implements Lease.Holder {
         }
     }
 
+    /** Stops at once and saves nothing. The lease is left to expire. */
+    void abandon() {
+        afterClosing = null;
+        lease.abandon();
+        if (reader != null) {
+            reader.stop();
+        }
+    }
+
     private void releaseIfOver() {
         if (reader == null || reader.isOver()) {
             release();
@@ -125,7 +134,7 @@ final class Share implements Lease.Holder {
         Driver driver = worker.driver();
         if (driver.nowMillis() < lease.safeUntilMillis()
                 && (neededBytes == 0 || worker.memory().hasRoomFor(neededBytes) || !isWorkerAtWork.getAsBoolean())) {
-            Tenure tenure = new Tenure(driver.clockMillis(), lease.safeUntilMillis(), this::releaseIfOver);
+            Tenure tenure = new Tenure(driver, worker.handler(), lease.safeUntilMillis(), this::releaseIfOver);
             GroupCheckpoint from = GroupCheckpoint.decodeChecked(progress);
             reader = new PartitionReader(worker, index, incarnation, from, tenure);
             isReaderCurrent = true;

@@ -22,19 +22,21 @@ record StreamEnd(long position, @Nullable Event last, boolean isRecovered) {
 
     /** Looks at the stream's record, and then at its last event. */
     static void inspect(Driver driver, StreamName stream, Consumer<StreamEnd> done, Consumer<Response.Failure> failed) {
-        driver.client().retain(stream, Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, answer -> {
-            if (answer instanceof Response.Retained kept) {
-                boolean isRecovered = kept.record().recovery().epoch() > PartitionReader.FIRST_EPOCH;
-                if (kept.firstPosition() == kept.nextPosition()) {
-                    done.accept(new StreamEnd(kept.nextPosition(), null, isRecovered));
-                } else {
-                    Runnable expired = () -> failed.accept(Failures.of(ErrorCode.REFUSED, stream + " is changing"));
-                    readLast(driver, stream, isRecovered, done, expired, failed);
-                }
-            } else {
-                failed.accept((Response.Failure) answer);
-            }
-        });
+        driver.client()
+                .retain(stream, Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, driver.guarded(answer -> {
+                    if (answer instanceof Response.Retained kept) {
+                        boolean isRecovered = kept.record().recovery().epoch() > PartitionReader.FIRST_EPOCH;
+                        if (kept.firstPosition() == kept.nextPosition()) {
+                            done.accept(new StreamEnd(kept.nextPosition(), null, isRecovered));
+                        } else {
+                            Runnable expired =
+                                    () -> failed.accept(Failures.of(ErrorCode.REFUSED, stream + " is changing"));
+                            readLast(driver, stream, isRecovered, done, expired, failed);
+                        }
+                    } else {
+                        failed.accept((Response.Failure) answer);
+                    }
+                }));
     }
 
     /** Takes one request if the stream has an event, and then does not notice a recovery. */
@@ -49,7 +51,7 @@ record StreamEnd(long position, @Nullable Event last, boolean isRecovered) {
             Consumer<StreamEnd> done,
             Runnable ifEmpty,
             Consumer<Response.Failure> failed) {
-        driver.client().read(stream, Request.END, 1, true, Integer.MAX_VALUE, TIMEOUT_MILLIS, answer -> {
+        driver.client().read(stream, Request.END, 1, true, Integer.MAX_VALUE, TIMEOUT_MILLIS, driver.guarded(answer -> {
             if (answer instanceof Response.Page page && page.events().count() > 0) {
                 Event last = page.events().toEvents(page.firstPosition()).get(0).event();
                 done.accept(new StreamEnd(page.firstPosition() + 1, last, isRecovered));
@@ -58,6 +60,6 @@ record StreamEnd(long position, @Nullable Event last, boolean isRecovered) {
             } else {
                 ifEmpty.run();
             }
-        });
+        }));
     }
 }

@@ -1,5 +1,8 @@
 package io.streamlift.system;
 
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
+import io.streamlift.feed.core.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -177,8 +180,29 @@ class FeedGroupTest {
                                 .join()
                                 .toString())
                         .contains("no token may write the feed");
+                requireAThrowEndsOnlyItsWorker(cluster, indexer);
             }
         }
+    }
+
+    /** The worker holds more large events than fit without its room, and asks that on the client's own thread. */
+    private static void requireAThrowEndsOnlyItsWorker(TestCluster cluster, StreamliftClient client) {
+        Room broken = new Room() {
+            @Override
+            public boolean take(long bytes) {
+                throw new IllegalStateException("a fault in the worker");
+            }
+
+            @Override
+            public void giveBack(long bytes) {}
+        };
+        RegistryReply.Feed feed = client.admin().send(new AdminRequest.GetFeed(), RegistryReply.Feed.class).join();
+        try (FeedWorker worker = FeedGroup.of(client, "indexer").prefix("chat/").join(feed, broken, _ -> new CompletableFuture<>()).join()) {
+            TestCluster.names("chat/large-", 8).forEach(stream -> StreamContents.fill(cluster, stream, 1, 900_000));
+
+            assertThat(worker.ended()).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("a fault in the worker");
+        }
+        assertThat(client.blocking().read("chat/1", 0, 1)).hasSize(1);
     }
 
     private static StreamliftClient connect(TestCluster cluster, String grants) {

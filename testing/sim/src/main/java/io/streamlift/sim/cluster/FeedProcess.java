@@ -13,6 +13,7 @@ import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.sim.world.Dice;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ public final class FeedProcess {
     private IntSupplier partitionsHeld = () -> 0;
     private LongSupplier incarnation = () -> GroupWorker.Group.ANY;
     private Supplier<Duration> queueing = () -> Duration.ZERO;
+    private Function<FeedItem, Duration> slowness = _ -> Duration.ZERO;
     private Response.@Nullable Failure failure;
     private boolean hasJoined;
     private boolean alive = true;
@@ -89,7 +91,7 @@ public final class FeedProcess {
                             dice.spread(Duration.ofNanos(10_000), Duration.ofMillis(dice.chance(0.02) ? 3_000 : 5));
                     cluster.world()
                             .after(
-                                    delay,
+                                    delay.plus(process.slowness.apply(item)),
                                     () -> process.run(() -> {
                                         feed.handled(process, item);
                                         receipt.handled();
@@ -123,6 +125,11 @@ public final class FeedProcess {
     /** Gives the time for which each item waits before the application sees it. */
     public void queueItems(Supplier<Duration> wait) {
         queueing = wait;
+    }
+
+    /** Gives the time that the application takes over an item, on top of the usual. */
+    public void slowItems(Function<FeedItem, Duration> time) {
+        slowness = time;
     }
 
     /** That of the group for which it works, or {@link GroupWorker.Group#ANY} until that exists. */

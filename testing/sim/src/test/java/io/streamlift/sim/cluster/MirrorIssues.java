@@ -47,21 +47,21 @@ class MirrorIssues {
     }
 
     @Test
-    void aGroupThatLaggedFurtherThanTheStandbysFeedKeepsIsTold() {
-        clusters.loseStandbyNodes(node -> node.name().equals("z"));
-        SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofMinutes(1)));
+    void aGroupThatWasMadeAfterTheMirrorHadDiedMissesNothing() {
+        SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofHours(1)));
         List<FeedItem> items = new ArrayList<>();
         feed.onHandled(items::add);
         clusters.standby.runUntil(feed::isActive);
         feed.addCollector();
-        var _ = clusters.newProcess().mirror("");
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
         clusters.awaitCaughtUp();
-        FeedProcess worker = clusters.feed.addWorker();
+        mirror.kill();
+        clusters.feed.addWorker();
         clusters.source.runUntil(clusters.feed::hasGroup);
-        worker.kill();
-        clusters.source.stream("s").appendAndAwaitAck("unhandled");
-        clusters.world.runFor(ofMinutes(3));
         assumeTrue(clusters.standby.await(clusters.newProcess().promote(false)));
+        clusters.standby.stream("s").appendAndAwaitAck("before its worker has come over");
+        clusters.world.runFor(ofMinutes(1));
 
         feed.addWorker();
         clusters.standby.runUntil(feed::hasGroup);

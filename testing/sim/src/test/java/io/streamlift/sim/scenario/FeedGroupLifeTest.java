@@ -31,7 +31,9 @@ import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -271,6 +273,50 @@ class FeedGroupLifeTest {
         assertThat(delivered()).isNotEmpty();
         cluster.runFor(ofSeconds(30));
         assertThat(delivered()).hasSize(20);
+    }
+
+    @Test
+    void aSlowItemHoldsUpNoOtherStreamWhileItsPartitionIsAskedFor() {
+        SimFeed feed = start(2);
+        List<SimStream> streams = appendToMany(30);
+        cluster.runFor(ofSeconds(5));
+        List<SimStream> slow = streams.subList(0, 10);
+        assertThat(slow.stream().map(each -> feed.setting().partitionOf(each.name())))
+                .contains(0, 1);
+        Set<String> slowNames = slow.stream().map(SimStream::toString).collect(Collectors.toSet());
+        feed.workers()
+                .getFirst()
+                .slowItems(item -> ofSeconds(slowNames.contains(((FeedItem.OfStream) item).stream()) ? 50 : 0));
+        slow.forEach(each -> each.appendAndAwaitAck("slow"));
+        cluster.runFor(ofSeconds(1));
+        FeedProcess second = join(feed);
+
+        for (int round = 0; round < 4; round++) {
+            String text = "round " + round;
+            streams.subList(10, 30).forEach(each -> each.appendAndAwaitAck(text));
+            cluster.runFor(ofSeconds(7));
+            assertThat(delivered()).filteredOn(text::equals).hasSize(20);
+        }
+
+        assertThat(second.partitionsHeld()).isZero();
+        cluster.runFor(ofSeconds(30));
+        assertThat(second.partitionsHeld()).isOne();
+        assertThat(delivered()).filteredOn("slow"::equals).hasSize(10);
+    }
+
+    @Test
+    void aPartitionWhoseItemsAreAllSlowIsHandedOverInTheEnd() {
+        SimFeed feed = start(2);
+        List<SimStream> streams = appendToMany(30);
+        feed.workers().getFirst().slowItems(_ -> ofSeconds(5));
+        FeedProcess second = join(feed);
+
+        for (int count = 0; count < 240 && second.partitionsHeld() == 0; count++) {
+            streams.get(count % streams.size()).appendAndAwaitAck("more");
+            cluster.runFor(Duration.ofMillis(250));
+        }
+
+        assertThat(second.partitionsHeld()).isOne();
     }
 
     @Test
