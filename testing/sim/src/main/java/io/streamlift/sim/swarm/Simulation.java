@@ -163,7 +163,10 @@ public final class Simulation {
         if (dice.chance(SHARE_WITH_SLOW_FLUSHES) && !hardships.rot() && canReplicateLargeAppends(cluster, mix)) {
             SlowFlushes.play(cluster, dice);
         }
-        vouches.breakOffACatchUpSometimes(operator);
+        boolean brokeOff = vouches.breakOffACatchUpSometimes(operator);
+        if (!brokeOff && !hardships.rot() && slowMachines.staySlowSometimes()) {
+            rageAndHeal.run();
+        }
     }
 
     private static boolean canReplicateLargeAppends(SimulatedCluster cluster, Mix mix) {
