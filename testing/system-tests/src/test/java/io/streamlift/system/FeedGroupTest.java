@@ -1,8 +1,5 @@
 package io.streamlift.system;
 
-import io.streamlift.protocol.registry.AdminRequest;
-import io.streamlift.protocol.registry.RegistryReply;
-import io.streamlift.feed.core.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +9,10 @@ import io.streamlift.client.StreamPage;
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.feed.FeedGroup;
 import io.streamlift.feed.FeedWorker;
+import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -196,11 +196,19 @@ class FeedGroupTest {
             @Override
             public void giveBack(long bytes) {}
         };
-        RegistryReply.Feed feed = client.admin().send(new AdminRequest.GetFeed(), RegistryReply.Feed.class).join();
-        try (FeedWorker worker = FeedGroup.of(client, "indexer").prefix("chat/").join(feed, broken, _ -> new CompletableFuture<>()).join()) {
+        RegistryReply.Feed feed = client.admin()
+                .send(new AdminRequest.GetFeed(), RegistryReply.Feed.class)
+                .join();
+        try (FeedWorker worker = FeedGroup.of(client, "indexer")
+                .prefix("chat/")
+                .join(feed, broken, _ -> new CompletableFuture<>())
+                .join()) {
             TestCluster.names("chat/large-", 8).forEach(stream -> StreamContents.fill(cluster, stream, 1, 900_000));
 
-            assertThat(worker.ended()).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("a fault in the worker");
+            assertThat(worker.ended())
+                    .failsWithin(PATIENCE)
+                    .withThrowableThat()
+                    .withMessageContaining("a fault in the worker");
         }
         assertThat(client.blocking().read("chat/1", 0, 1)).hasSize(1);
     }
