@@ -50,7 +50,7 @@ final class SubscribeCall implements TailListener {
                 MAX_BACKLOG_BYTES,
                 call::evict);
         call.onProgress(reader::progressed);
-        reader.sharesConnection(call::connectionBusyNanos);
+        reader.sharesConnection(call.connection(), call::connectionBusyNanos);
         call.whenGone(reader::stop);
         endWait = call.beginWait();
         call.whenGone(endWait);

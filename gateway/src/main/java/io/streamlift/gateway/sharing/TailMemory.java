@@ -67,8 +67,16 @@ public final class TailMemory {
         }
     }
 
+    /** What a waiting reader has shown so far. */
+    private enum Standing {
+        HAS_READ,
+        UNTRIED,
+        /** Another untried reader of its connection was waiting already. A connection that is never read may bring hundreds. */
+        UNTRIED_IN_A_CROWD
+    }
+
     /** Queues take turns, so neither another caller's readers nor a crowd that never read hold up one that keeps up. */
-    private record QueueKey(Object caller, boolean hasRead, boolean keepsUp, boolean slow) {}
+    private record QueueKey(Object caller, Standing standing, boolean keepsUp, boolean slow) {}
 
     private final long capacity;
     private final LongSupplier clock;
@@ -76,6 +84,10 @@ public final class TailMemory {
     private final Set<Holder> holders = new LinkedHashSet<>();
     private final Map<Object, Long> paidByCaller = new HashMap<>();
     private final Map<QueueKey, Set<Holder>> queues = new LinkedHashMap<>();
+
+    /** How many untried readers wait on each shared connection. */
+    private final Map<Object, Integer> untriedByConnection = new HashMap<>();
+
     private long used;
     private long usedBySlow;
 
@@ -302,6 +314,9 @@ public final class TailMemory {
         /** Whether it has waited longer for events than it took to read those before, and has not been slow since. */
         private boolean keepsUp;
 
+        /** Its connection, if it shares one. This is set before it is offered anything. */
+        volatile @Nullable Object connection;
+
         /** When any reader of its connection last took a byte, if it shares one. */
         volatile @Nullable LongSupplier connectionProgress;
 
@@ -441,8 +456,12 @@ public final class TailMemory {
         }
 
         private boolean hasQueue(boolean ofThoseThatKeepUp, boolean ofSlowOnes) {
-            return queues.containsKey(new QueueKey(caller, true, ofThoseThatKeepUp, ofSlowOnes))
-                    || queues.containsKey(new QueueKey(caller, false, ofThoseThatKeepUp, ofSlowOnes));
+            for (Standing standing : Standing.values()) {
+                if (queues.containsKey(new QueueKey(caller, standing, ofThoseThatKeepUp, ofSlowOnes))) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         private boolean hasStalled(long now) {
@@ -485,7 +504,10 @@ public final class TailMemory {
 
         private void joinQueue() {
             if (queue == null) {
-                queue = new QueueKey(caller, hasRead, keepsUp, isSlow());
+                Standing standing = hasRead
+                        ? Standing.HAS_READ
+                        : countUntried(1) > 1 ? Standing.UNTRIED_IN_A_CROWD : Standing.UNTRIED;
+                queue = new QueueKey(caller, standing, keepsUp, isSlow());
                 queuedNanos = clock.getAsLong();
                 otherWaitedNanos = isSlow() ? otherWaitedNanos : queuedNanos;
                 admittedBeforeItsTurn = admittedBytes;
@@ -494,7 +516,21 @@ public final class TailMemory {
             }
         }
 
+        /** Returns how many untried readers of its connection then wait, or 0 if it shares none. */
+        private int countUntried(int change) {
+            Object shared = connection;
+            if (shared == null) {
+                return 0;
+            }
+            int count = untriedByConnection.merge(shared, change, Integer::sum);
+            untriedByConnection.remove(shared, 0);
+            return count;
+        }
+
         private void leaveQueue() {
+            if (queue != null && queue.standing() != Standing.HAS_READ) {
+                countUntried(-1);
+            }
             Set<Holder> others = queues.get(queue);
             if (others != null) {
                 boolean wasFirst = equals(others.iterator().next());

@@ -83,7 +83,8 @@ public final class TailReader {
     }
 
     /** Says that it shares its connection, and gives the {@link System#nanoTime} at which events last left on that. */
-    public void sharesConnection(LongSupplier progressNanos) {
+    public void sharesConnection(Object connection, LongSupplier progressNanos) {
+        memory.connection = connection;
         memory.connectionProgress = progressNanos;
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class TailMemoryTest {
@@ -88,6 +89,25 @@ class TailMemoryTest {
         }
         assertThat(readers).noneMatch(reader -> reader.evicted);
         assertThat(held.sum()).isZero();
+    }
+
+    @Test
+    void aNewReaderIsNotEvictedBehindTheStalledConnectionsOfItsOwnCaller() {
+        List<Reader> stalled = new ArrayList<>();
+        for (int call = 0; call < 400; call++) {
+            stalled.add(new Reader("app", new Charge(MIB), "connection " + call / 100));
+        }
+        Reader prompt = new Reader("app", new Charge(MIB), "its own connection");
+
+        while (!prompt.holds && !prompt.evicted) {
+            nowNanos += TailMemory.STALL_NANOS;
+            check();
+            check();
+        }
+
+        assertThat(prompt.evicted).isFalse();
+        assertThat(nowNanos).isLessThanOrEqualTo(2 * TailMemory.STALL_NANOS);
+        assertThat(stalled.get(0).evicted).isTrue();
     }
 
     @Test
@@ -287,8 +307,13 @@ class TailMemoryTest {
         boolean evicted;
 
         Reader(String caller, Charge batch) {
+            this(caller, batch, null);
+        }
+
+        Reader(String caller, Charge batch, @Nullable Object connection) {
             this.batch = batch;
             holder = memory.new Holder(caller, held, this::offer, this::evict);
+            holder.connection = connection;
             offer();
         }
 

@@ -190,6 +190,11 @@ public final class Call {
         onProgress = action;
     }
 
+    /** Equal for the calls of one connection. */
+    public Object connection() {
+        return stream.parent();
+    }
+
     /** When its connection was last busy with any call's events. Any thread may ask. */
     public long connectionBusyNanos() {
         OutputWatch output = stream.parent().pipeline().get(OutputWatch.class);
