@@ -1,8 +1,9 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { StreamliftError, type WireError } from "./errors.js";
 import { lineSplitter } from "./lines.js";
 import { Queue } from "./queue.js";
 import type { Slots } from "./slots.js";
-import { Failure, type Request, type Transport } from "./transport.js";
+import { Failure, overdue, type Request, type Transport } from "./transport.js";
 
 /** A larger append gains little by sharing a request. */
 export const MAX_ITEM_CHARACTERS = 16 << 10;
@@ -12,8 +13,12 @@ const MAX_APPENDS = 256;
 /** With one more item, and at three bytes a character, this is within a node's limit. */
 const MAX_CHARACTERS = 40 << 10;
 
-/** For 56 KiB on a slow link, and a node's 2 s. */
-const PATIENCE_MILLIS = 3_500;
+/** A node answers each append within 2 s, and takes nearly as long for a stream that is down. */
+const PATIENCE_MILLIS = 3_000;
+const LONGEST_ANSWER_MILLIS = 2_000;
+
+/** After a batch has taken most of that time, the next ones are paced for this long. */
+const PACING_MILLIS = 5_000;
 
 /** "unsent" if the attempt was no longer wanted when its turn came, and "alone" if it had no effect and must go by itself. */
 export type BatchOutcome = object | Failure | "unsent" | "alone";
@@ -33,6 +38,7 @@ type Line = { index: number; retry_after_seconds?: number } & (WireError | { fir
  */
 export class Batches {
   readonly #gathered = new Map<URL, Queue<Attempt>>();
+  #pacedUntil = 0;
 
   constructor(
     private readonly transport: Transport,
@@ -51,17 +57,36 @@ export class Batches {
   }
 
   async #drain(node: URL, queue: Queue<Attempt>): Promise<void> {
+    const isWanted = () => {
+      queue.keep(isStillWanted);
+      return queue.length > 0;
+    };
     while (queue.length > 0) {
-      await this.slots.acquire();
-      void this.#dispatch(node, takeBatch(queue)).finally(() => this.slots.release());
+      if (this.#pacedUntil > performance.now()) await this.#pace(queue);
+      if (!(await this.slots.acquire(`/${node.href}`, isWanted))) continue;
+      const sentAt = performance.now();
+      void this.#dispatch(node, takeBatch(queue)).finally(() => {
+        const now = performance.now();
+        if (now - sentAt > LONGEST_ANSWER_MILLIS / 2) this.#pacedUntil = now + PACING_MILLIS;
+        this.slots.release();
+      });
     }
     this.#gathered.delete(node);
+  }
+
+  /** One append to a stream that is down holds its batch's slot. If batches left at every turn, all slots would be held in bursts. */
+  async #pace(queue: Queue<Attempt>): Promise<void> {
+    const { taken, capacity } = this.slots;
+    const isFull = queue.length * (queue.peek()?.request.inBatch?.length ?? 0) >= MAX_CHARACTERS;
+    if (taken > capacity / 4 && !isFull && queue.length < MAX_APPENDS) {
+      await sleep(Math.min(LONGEST_ANSWER_MILLIS / (0.75 * capacity), 100));
+    }
   }
 
   async #dispatch(node: URL, batch: Attempt[]): Promise<void> {
     const [first, second] = batch;
     if (second) await this.#post(node, batch);
-    else if (first) first.resolve(await this.transport.send(node, first.request, first.due - performance.now()));
+    else if (first) first.resolve(await this.transport.send(node, first.request, first.due));
   }
 
   /** An attempt that has been resolved ignores all that follows. */
@@ -69,15 +94,11 @@ export class Batches {
     const { transport } = this;
     const body = `{"appends":[${batch.map(({ request }) => request.inBatch).join()}]}`;
     const now = performance.now();
+    const patienceMillis = transport.patienceFor({ body, patienceMillis: PATIENCE_MILLIS });
     const timers = batch
-      .filter(({ due }) => due - now < PATIENCE_MILLIS)
-      .map((attempt) => {
-        // Timers count whole milliseconds. One that fired early would be followed by a retry with no time left.
-        return setTimeout(
-          () => attempt.resolve(inDoubt("the deadline passed before a node answered", false)),
-          Math.ceil(attempt.due - now) + 1,
-        );
-      });
+      .filter(({ due }) => due - now < patienceMillis)
+      // Timers count whole milliseconds. One that fired early would be followed by a retry with no time left.
+      .map((attempt) => setTimeout(() => attempt.resolve(overdue(true)), Math.ceil(attempt.due - now) + 1));
     return new Promise((done) => {
       const finish = (outcome: BatchOutcome) => {
         timers.forEach(clearTimeout);
@@ -107,23 +128,31 @@ export class Batches {
         });
         response.on("end", () => finish(UNANSWERED));
       });
-      timers.push(setTimeout(abort, PATIENCE_MILLIS, `no answer within ${PATIENCE_MILLIS} ms`));
+      timers.push(setTimeout(abort, patienceMillis, `no answer within ${patienceMillis} ms`));
     });
   }
 }
 
-const inDoubt = (problem: string, unanswered: boolean) =>
-  new Failure(new StreamliftError("refused", problem), true, unanswered);
+const UNANSWERED = new Failure(
+  new StreamliftError("refused", "the answer to a batch left this append out"),
+  true,
+  true,
+);
 
-const UNANSWERED = inDoubt("the answer to a batch left this append out", true);
+/** One that is not wanted is told so. */
+function isStillWanted(attempt: Attempt): boolean {
+  if (attempt.isWanted()) return true;
+  attempt.resolve("unsent");
+  return false;
+}
 
 function takeBatch(queue: Queue<Attempt>): Attempt[] {
   const batch = [];
   for (let characters = 0, next; batch.length < MAX_APPENDS && characters < MAX_CHARACTERS && (next = queue.shift());) {
-    if (next.isWanted()) {
+    if (isStillWanted(next)) {
       batch.push(next);
       characters += next.request.inBatch?.length ?? 0;
-    } else next.resolve("unsent");
+    }
   }
   return batch;
 }

@@ -66,7 +66,7 @@ export class Streamlift {
     const path = `${pathOf(stream)}/events`;
     const inBatch = body.length < MAX_ITEM_CHARACTERS ? `{"stream":${JSON.stringify(stream)},${fields}}` : undefined;
     const outcome = await this.#calls.run(
-      { method: "POST", path, body, inBatch, answerHas: "first_position", patienceMillis: PATIENCE_MILLIS },
+      { method: "POST", path, stream, body, inBatch, answerHas: "first_position", patienceMillis: PATIENCE_MILLIS },
       due,
     );
     if (outcome instanceof Failure) {
@@ -153,7 +153,7 @@ export class Streamlift {
     // A header, since a node of 0.4.0 would refuse an unknown field of the body.
     const headers = { "idempotency-key": randomUUID() };
     const answer = await this.#change(
-      { method: "POST", path, body, headers, answerHas: "position", patienceMillis: PATIENCE_MILLIS },
+      { method: "POST", path, stream, body, headers, answerHas: "position", patienceMillis: PATIENCE_MILLIS },
       options,
     );
     return (answer as { position: number }).position;
@@ -165,7 +165,7 @@ export class Streamlift {
     requireWhole(before, "the position to truncate before");
     const [path, body] = [`${pathOf(stream)}/truncate`, JSON.stringify({ before })];
     await this.#change(
-      { method: "POST", path, body, answerHas: "first_position", patienceMillis: REGISTRY_PATIENCE_MILLIS },
+      { method: "POST", path, stream, body, answerHas: "first_position", patienceMillis: REGISTRY_PATIENCE_MILLIS },
       options,
     );
   }
@@ -176,7 +176,7 @@ export class Streamlift {
     requireWhole(expectedPosition, "the expected position");
     const path = `${pathOf(stream)}?for_good=true&expected_position=${expectedPosition}`;
     await this.#change(
-      { method: "DELETE", path, answerHas: "first_position", patienceMillis: REGISTRY_PATIENCE_MILLIS },
+      { method: "DELETE", path, stream, answerHas: "first_position", patienceMillis: REGISTRY_PATIENCE_MILLIS },
       options,
     );
   }

@@ -1,18 +1,12 @@
+import type { Backlog, Holder, Shared } from "./backlog.js";
 import { closed, type StreamliftError } from "./errors.js";
 import { Queue } from "./queue.js";
 import { onAbort } from "./signals.js";
 import type { Tail, TailItem } from "./types.js";
 
-/** Beyond this much JSON that its caller has yet to take, a tail pauses. It goes on at half of it. */
-const MAX_BYTES = 8 << 20;
-
-/** While all of a client's tails together hold more than this, each pauses as soon as it holds anything. */
-const MAX_BYTES_OF_ALL = 64 << 20;
-
 /** What a follower needs of the set of tails. */
 export interface Source {
-  /** The bytes that all its followers hold. */
-  heldBytes: number;
+  readonly backlog: Backlog;
   resume(follower: Follower, after: string): void;
   pause(follower: Follower): void;
   forget(follower: Follower): void;
@@ -27,18 +21,22 @@ const DONE: Result = { done: true, value: undefined };
  *
  *     opening -> following <-> paused -> ended
  */
-export class Follower implements Tail {
+export class Follower implements Tail, Holder {
   checkpoint = "";
+  heldBytes = 0;
 
   /** Settles when the tail has opened, or cannot. */
   readonly opened: Promise<void>;
 
-  readonly #items = new Queue<{ item: TailItem; bytes: number }>();
+  readonly #items = new Queue<Shared>();
   readonly #takers = new Queue<(result: Result | Promise<Result>) => void>();
   readonly #leaveSignal: (() => void) | undefined;
   #opening: { resolve(): void; reject(error: StreamliftError): void } | undefined;
-  #heldBytes = 0;
+
+  /** Of the last truncation that was queued, and of the last that the caller was given. */
   #firstKept = 0;
+  #firstKeptGiven = 0;
+
   #pausedAfter: string | undefined;
   #ended = false;
 
@@ -51,6 +49,7 @@ export class Follower implements Tail {
     signal: AbortSignal | undefined,
   ) {
     this.opened = new Promise((resolve, reject) => (this.#opening = { resolve, reject }));
+    source.backlog.join(this);
     this.#leaveSignal = signal && onAbort(signal, () => this.close());
   }
 
@@ -60,17 +59,29 @@ export class Follower implements Tail {
     this.#opening = undefined;
   }
 
-  onEvent(item: TailItem & { kind: "event" }, bytes: number): void {
-    this.#offer(item, bytes);
-    if (this.#heldBytes > (this.source.heldBytes > MAX_BYTES_OF_ALL ? 0 : MAX_BYTES)) {
-      this.#pausedAfter = item.checkpoint;
-      this.source.pause(this);
-    }
+  onEvent(shared: Shared & { item: { checkpoint: string } }): void {
+    this.#offer(shared);
+    if (this.heldBytes > this.source.backlog.mostBytesOfOne) this.#pauseAfter(shared.item.checkpoint);
   }
 
   /** Each new connection tells of the same truncation again. */
   onTruncated(firstKept: number): void {
-    if (firstKept > this.#firstKept) this.#offer({ kind: "truncated", firstKept: (this.#firstKept = firstKept) }, 0);
+    if (firstKept <= this.#firstKept) return;
+    this.#firstKept = firstKept;
+    this.#offer({ item: { kind: "truncated", firstKept }, bytes: 0, holders: 0 });
+  }
+
+  shrinkTo(bytes: number): void {
+    let [after, seenBytes] = [this.checkpoint, 0];
+    this.#firstKept = this.#firstKeptGiven;
+    this.#items.keep((shared) => {
+      const stays = (seenBytes += shared.bytes) <= bytes;
+      if (!stays) this.#release(shared);
+      else if (shared.item.kind === "event") after = shared.item.checkpoint;
+      else this.#firstKept = shared.item.firstKept;
+      return stays;
+    });
+    this.#pauseAfter(after);
   }
 
   /** The caller is first given what is queued. */
@@ -80,7 +91,11 @@ export class Follower implements Tail {
     this.#error = error;
     this.#pausedAfter = undefined;
     // A caller may abandon a tail that has ended, and its queue must not count against the others for ever.
-    this.source.heldBytes -= this.#heldBytes;
+    this.#items.keep((shared) => {
+      this.#release(shared);
+      return true;
+    });
+    this.source.backlog.leave(this);
     this.#leaveSignal?.();
     this.source.forget(this);
     this.#opening?.reject(error ?? closed("the tail was closed before it had opened"));
@@ -95,10 +110,9 @@ export class Follower implements Tail {
 
   next(): Promise<Result> {
     const queued = this.#items.shift();
-    if (queued) {
-      if (!this.#ended) this.#release(queued.bytes);
-      return Promise.resolve(this.#hand(queued.item));
-    }
+    if (queued && !this.#ended) this.#release(queued);
+    this.#resumeIfThereIsRoom();
+    if (queued) return Promise.resolve(this.#hand(queued.item));
     if (!this.#ended) return new Promise((resolve) => this.#takers.push(resolve));
     const error = this.#error;
     this.#error = undefined;
@@ -114,29 +128,37 @@ export class Follower implements Tail {
     return this;
   }
 
-  #offer(item: TailItem, bytes: number): void {
+  #offer(shared: Shared): void {
     const taker = this.#takers.shift();
     if (taker) {
-      taker(this.#hand(item));
+      taker(this.#hand(shared.item));
     } else {
-      this.#items.push({ item, bytes });
-      this.#heldBytes += bytes;
-      this.source.heldBytes += bytes;
+      this.#items.push(shared);
+      this.heldBytes += shared.bytes;
+      this.source.backlog.hold(shared);
     }
   }
 
   #hand(item: TailItem): Result {
     if (item.kind === "event") this.checkpoint = item.checkpoint;
+    else this.#firstKeptGiven = item.firstKept;
     return { done: false, value: item };
   }
 
-  #release(bytes: number): void {
-    this.#heldBytes -= bytes;
-    this.source.heldBytes -= bytes;
+  #release(shared: Shared): void {
+    this.heldBytes -= shared.bytes;
+    this.source.backlog.release(shared);
+  }
+
+  #pauseAfter(checkpoint: string): void {
+    this.#pausedAfter = checkpoint;
+    this.source.pause(this);
+  }
+
+  #resumeIfThereIsRoom(): void {
     const after = this.#pausedAfter;
-    if (after !== undefined && this.#heldBytes <= (this.source.heldBytes > MAX_BYTES_OF_ALL / 2 ? 0 : MAX_BYTES / 2)) {
-      this.#pausedAfter = undefined;
-      this.source.resume(this, after);
-    }
+    if (after === undefined || this.heldBytes > this.source.backlog.mostBytesOfOne / 2) return;
+    this.#pausedAfter = undefined;
+    this.source.resume(this, after);
   }
 }

@@ -18,7 +18,7 @@ export const pathOf = (stream: string) => `/v1/streams/${encodeURIComponent(stre
 /** One answer of a node. It has `more` if it stopped short of the limit for its size. */
 async function readPage<Data>(calls: Calls, stream: string, options: ReadOptions, due: number) {
   const path = `${pathOf(stream)}/events?${queryOf(options)}`;
-  const request = { method: "GET", path, answerHas: "events", patienceMillis: PATIENCE_MILLIS };
+  const request = { method: "GET", path, stream, answerHas: "events", patienceMillis: PATIENCE_MILLIS };
   const page = await calls.ask<{ events: WireEvent[]; more?: true }>(request, due, { no_such_stream: { events: [] } });
   return { events: page.events.map(decode<Data>), more: page.more === true };
 }
@@ -100,6 +100,7 @@ export async function heads<Data>(calls: Calls, streams: readonly string[], last
     const request: Request = {
       method: "POST",
       path: "/v1/heads",
+      stream: names.length === 1 ? names[0] : undefined,
       body: bodyOf(names),
       answerHas: "heads",
       patienceMillis: PATIENCE_MILLIS,

@@ -4,30 +4,39 @@ import type { Failure, Transport } from "./transport.js";
 const FIRST_PAUSE_MILLIS = 20;
 const LONGEST_PAUSE_MILLIS = 500;
 
+/** Whether another node, or the same one later, could do better. */
+export const mayPass = ({ error: { code } }: Failure) =>
+  code === "refused" || code === "unknown" || code === "rate_limited" || code === "misconfigured";
+
 /** Where and when one call tries again. */
 export class Retries {
   #next: URL | undefined;
   #pauseMillis = FIRST_PAUSE_MILLIS;
   #misconfigured: Set<URL> | undefined;
 
-  constructor(private readonly transport: Transport) {}
+  /** `first` may name another node than the client's for the first attempt. */
+  constructor(
+    private readonly transport: Transport,
+    private readonly first?: () => URL | undefined,
+  ) {}
 
   /** The node for the next attempt. */
   get node(): URL {
-    return this.#next ?? this.transport.nodes.current;
+    const { nodes } = this.transport;
+    return this.#next ? nodes.orNextIfDown(this.#next) : (this.first?.() ?? nodes.current);
   }
 
   /** Takes the failure of an attempt, and says whether another attempt could help. */
-  mayMend(node: URL, { error, unanswered }: Failure): boolean {
+  mayMend(node: URL, failure: Failure): boolean {
     const { nodes } = this.transport;
+    const { error, unanswered } = failure;
+    if (!mayPass(failure)) return false;
     if (error.code === "rate_limited") return true;
-    if (error.code === "misconfigured") {
+    if (error.code === "misconfigured" && !nodes.hasWorked) {
       if ((this.#misconfigured ??= new Set()).add(node).size === nodes.all.length) return false;
-    } else if (error.code !== "refused" && error.code !== "unknown") {
-      return false;
     }
-    // A refusal may be one stream's alone, so the other calls stay where they are.
     if (unanswered) nodes.leave(node);
+    else nodes.failed(node);
     this.#next = nodes.after(node);
     return true;
   }

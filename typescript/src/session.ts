@@ -2,7 +2,7 @@ import type { IncomingMessage } from "node:http";
 import { closed, errorOf, StreamliftError, type WireError } from "./errors.js";
 import { messageSplitter } from "./lines.js";
 import { Retries } from "./retries.js";
-import { Failure, type Request, type Transport } from "./transport.js";
+import { type Abort, Failure, type Request, type Transport } from "./transport.js";
 
 /** A node sends a comment every 15 s. A machine that loses power closes nothing. */
 const SILENCE_MILLIS = 20_000;
@@ -33,7 +33,7 @@ export class Session {
   readonly ended: Promise<Failure>;
 
   readonly #resolve: (failure: Failure) => void;
-  readonly #abort: (reason: string) => void;
+  readonly #abort: Abort;
   readonly #probe = setInterval(() => this.#steerSoon(true), PROBE_AFTER_MILLIS);
   #silence: NodeJS.Timeout;
   #id: string | undefined;
@@ -117,6 +117,7 @@ export class Session {
     } else if (this.#id === undefined) {
       this.#id = (JSON.parse(data) as { id: string }).id;
       this.#openedAt = performance.now();
+      this.transport.nodes.hasWorked = true;
       clearTimeout(this.#silence);
       this.#silence = setTimeout(this.#abort, SILENCE_MILLIS, "the connection is silent");
       this.purpose.opened?.(data);

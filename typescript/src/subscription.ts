@@ -1,5 +1,6 @@
 import { haveOneHistory } from "./checkpoints.js";
 import type { Follower } from "./follower.js";
+import type { TailConnection } from "./tail-connection.js";
 
 export type Start = { from: number | "end" } | { after: string };
 
@@ -7,7 +8,9 @@ export type Start = { from: number | "end" } | { after: string };
 export class Subscription {
   followers: Set<Follower>;
 
-  /** Its name in the node's set, or 0 while it has yet to be added. Each addition takes a new one, which is higher than all before. */
+  connection: TailConnection | undefined;
+
+  /** Its name in the node's set, or 0 until it is first added. Each addition takes a new one, which is higher than all before. */
   key = 0;
 
   isOpen = false;

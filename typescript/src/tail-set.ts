@@ -1,45 +1,33 @@
-import { errorOf, StreamliftError, type WireError } from "./errors.js";
+import { Backlog } from "./backlog.js";
+import { Detours } from "./detours.js";
+import { StreamliftError } from "./errors.js";
 import { decode, type WireEvent } from "./events.js";
 import { Follower, type Source } from "./follower.js";
-import { Retries } from "./retries.js";
-import { type Purpose, Session } from "./session.js";
+import { mayPass, Retries } from "./retries.js";
 import { type Start, Subscription } from "./subscription.js";
+import { type Listener, TailConnection } from "./tail-connection.js";
 import type { Transport } from "./transport.js";
-
-/** A node takes 10,000. One that has just started would take too long over as many. */
-const MAX_CHANGES = 2_000;
 
 const REFUSAL_PAUSE_MILLIS = 500;
 
-type Notice = { key: string; first_kept: number } & WireError;
-
 /**
- * All of a client's tails, on one connection. When that breaks, it opens another from the last checkpoints. Each follower begins with a
- * subscription of its own, so a node judges its start. Subscriptions of one stream that meet become one.
+ * All of a client's tails. They share one connection, and when that breaks it opens another from the last checkpoints. A tail that its
+ * node refuses tries the other nodes in turn, on spare connections. Each follower begins with a subscription of its own, so a node judges
+ * its start. Subscriptions of one stream that meet become one.
  */
-export class TailSet implements Source, Purpose {
-  readonly opening = {
-    method: "POST",
-    path: "/v1/tails?ids=checked&truncations=true",
-    body: "{}",
-    patienceMillis: 4_000,
-  };
-  heldBytes = 0;
+export class TailSet implements Source, Listener {
+  readonly backlog = new Backlog();
 
   readonly #followers = new Set<Follower>();
   readonly #byStream = new Map<string, Set<Subscription>>();
+  readonly #detours: Detours;
+  readonly #spares = new Map<URL, TailConnection>();
 
-  /** Those that the node has been asked for. Messages with any other key are of tails that are being dropped. */
-  readonly #byKey = new Map<number, Subscription>();
+  /** Those that wait for the next main connection. */
+  readonly #waiting = new Set<Subscription>();
 
-  readonly #toAdd = new Set<Subscription>();
-  readonly #toDrop = new Set<string>();
+  #main: TailConnection | undefined;
   #lastKey = 0;
-
-  /** The key of the events that are coming. */
-  #deliveringKey = 0;
-
-  #session: Session | undefined;
   #running = false;
   #problem: string | undefined;
 
@@ -47,7 +35,9 @@ export class TailSet implements Source, Purpose {
     private readonly transport: Transport,
     private readonly patienceMillis: number,
     private readonly warn: (message: string) => void,
-  ) {}
+  ) {
+    this.#detours = new Detours(transport.nodes);
+  }
 
   async follow(
     stream: string,
@@ -83,40 +73,54 @@ export class TailSet implements Source, Purpose {
   forget(follower: Follower): void {
     this.pause(follower);
     this.#followers.delete(follower);
-    if (this.#followers.size === 0) this.#session?.close();
+    if (this.#followers.size === 0) this.#main?.session.close();
   }
 
-  steering(id: string) {
-    return { method: "PATCH", path: `/v1/tails/${id}`, body: "{}", answerHas: "tails" };
+  nextKey(): number {
+    return ++this.#lastKey;
   }
 
-  nextBody(): string | undefined {
-    const drop = takeSome(this.#toDrop);
-    const add = takeSome(this.#toAdd).map((subscription) => {
-      this.#byKey.set((subscription.key = ++this.#lastKey), subscription);
-      return { stream: subscription.stream, key: String(subscription.key), ...subscription.start };
-    });
-    return add.length + drop.length === 0 ? undefined : JSON.stringify({ drop, add });
-  }
-
-  opened(): void {
+  onConnected(): void {
     this.#problem = undefined;
   }
 
-  hear(event: string, id: string, data: string): void {
-    if (event === "message") {
-      const subscription = this.#byKey.get(this.#deliveringKey);
-      if (subscription) this.#deliver(subscription, id, data);
-      return;
-    }
-    const notice = JSON.parse(data) as Notice;
-    const subscription = this.#byKey.get(Number(notice.key));
-    if (event === "events") this.#deliveringKey = Number(notice.key);
-    else if (event === "truncated") subscription?.truncate(notice.first_kept);
-    else if (event === "failed" && subscription) this.#failed(subscription, errorOf(notice));
-    else if (event === "open" && subscription) this.#open(subscription, id);
-    // A request that was given up for lost can still arrive, after the one that dropped its tail.
-    else if (event === "open") this.#drop(notice.key);
+  onOpen(subscription: Subscription, checkpoint: string, node: URL): void {
+    clearTimeout(subscription.patience);
+    subscription.patience = subscription.problem = undefined;
+    subscription.isOpen = true;
+    subscription.start = { after: checkpoint };
+    subscription.next = Number.parseInt(checkpoint) + 1;
+    this.transport.nodes.served(node);
+    this.#detours.served(subscription.stream, node, this.#main?.node);
+    for (const follower of subscription.followers) follower.onOpen(checkpoint);
+    this.#mergeIfItMeetsAnother(subscription);
+  }
+
+  onEvent(subscription: Subscription, checkpoint: string, data: string): void {
+    const item = { kind: "event", event: decode(JSON.parse(data) as WireEvent), checkpoint } as const;
+    const shared = { item, bytes: data.length, holders: 0 };
+    subscription.start = { after: checkpoint };
+    subscription.next = item.event.position + 1;
+    for (const follower of subscription.followers) follower.onEvent(shared);
+    if (subscription.isOpen) this.#mergeIfItMeetsAnother(subscription);
+  }
+
+  onFailed(subscription: Subscription, error: StreamliftError, node: URL): void {
+    if (error.code === "refused") this.#tryElsewhere(subscription, error.message, node);
+    else for (const follower of subscription.followers) follower.end(error);
+    this.#closeIfUnused(this.#spares.get(node));
+  }
+
+  #tryElsewhere(subscription: Subscription, problem: string, node: URL): void {
+    subscription.problem = problem;
+    this.#noteFailure(subscription, node);
+    this.#unserved(subscription, this.patienceMillis);
+    setTimeout(() => this.#add(subscription), REFUSAL_PAUSE_MILLIS * (0.5 + Math.random())).unref();
+  }
+
+  #noteFailure({ stream }: Subscription, node: URL): void {
+    this.transport.nodes.failed(node);
+    this.#detours.failed(stream, node);
   }
 
   #subscribe(follower: Follower, start: Start, patienceMillis: number): void {
@@ -124,7 +128,6 @@ export class TailSet implements Source, Purpose {
     this.#byStream.set(follower.stream, (this.#byStream.get(follower.stream) ?? new Set()).add(subscription));
     this.#unserved(subscription, patienceMillis);
     this.#add(subscription);
-    if (!this.#running) void this.#run();
   }
 
   #unsubscribe(subscription: Subscription): void {
@@ -132,37 +135,53 @@ export class TailSet implements Source, Purpose {
     ofItsStream?.delete(subscription);
     if (ofItsStream?.size === 0) this.#byStream.delete(subscription.stream);
     clearTimeout(subscription.patience);
-    subscription.isOpen = false;
-    this.#toAdd.delete(subscription);
-    if (this.#byKey.delete(subscription.key)) this.#drop(String(subscription.key));
+    this.#waiting.delete(subscription);
+    const { connection } = subscription;
+    connection?.remove(subscription);
+    this.#closeIfUnused(connection);
   }
 
   #add(subscription: Subscription): void {
-    if (subscription.followers.size > 0) this.#toAdd.add(subscription);
-    this.#session?.wake();
+    if (subscription.followers.size === 0) return;
+    const node = this.#spareNodeFor(subscription.stream);
+    if (node && node !== this.#main?.node) this.#spareAt(node).add(subscription);
+    else if (this.#main) this.#main.add(subscription);
+    else {
+      this.#waiting.add(subscription);
+      if (!this.#running) void this.#run();
+    }
   }
 
-  #drop(key: string): void {
-    this.#toDrop.add(key);
-    this.#session?.wake();
+  #spareNodeFor(stream: string): URL | undefined {
+    const { nodes, limitedUntil } = this.transport;
+    if (nodes.all.length === 1 || limitedUntil > performance.now()) return undefined;
+    return (
+      this.#detours.nodeOf(stream) ?? (this.#main && nodes.servesNothing(this.#main.node) ? nodes.current : undefined)
+    );
   }
 
-  #open(subscription: Subscription, checkpoint: string): void {
-    clearTimeout(subscription.patience);
-    subscription.patience = subscription.problem = undefined;
-    subscription.isOpen = true;
-    subscription.start = { after: checkpoint };
-    subscription.next = Number.parseInt(checkpoint) + 1;
-    for (const follower of subscription.followers) follower.onOpen(checkpoint);
-    this.#mergeIfItMeetsAnother(subscription);
+  #spareAt(node: URL): TailConnection {
+    const known = this.#spares.get(node);
+    if (known) return known;
+    const spare = new TailConnection(this.transport, node, this);
+    this.#spares.set(node, spare);
+    void spare.session.ended.then((failure) => {
+      if (this.#spares.get(node) === spare) this.#spares.delete(node);
+      for (const subscription of spare.takeAll()) {
+        this.#tryElsewhere(subscription, failure.error.message, node);
+        if (!mayPass(failure)) for (const follower of subscription.followers) follower.end(failure.error);
+      }
+      if (failure.error.code === "closed") return;
+      if (failure.unanswered) this.transport.nodes.leave(node);
+      this.warn(`tails at ${node.origin}: ${failure.error.message}`);
+    });
+    return spare;
   }
 
-  #deliver(subscription: Subscription, checkpoint: string, data: string): void {
-    const item = { kind: "event", event: decode(JSON.parse(data) as WireEvent), checkpoint } as const;
-    subscription.start = { after: checkpoint };
-    subscription.next = item.event.position + 1;
-    for (const follower of subscription.followers) follower.onEvent(item, data.length);
-    if (subscription.isOpen) this.#mergeIfItMeetsAnother(subscription);
+  #closeIfUnused(connection: TailConnection | undefined): void {
+    if (!connection?.isEmpty || this.#spares.get(connection.node) !== connection) return;
+    this.#spares.delete(connection.node);
+    connection.session.close();
   }
 
   /** The later one goes on. The earlier may have events on their way that were erased or deleted before the later's follower began. */
@@ -177,60 +196,40 @@ export class TailSet implements Source, Purpose {
     }
   }
 
-  #failed(subscription: Subscription, error: StreamliftError): void {
-    if (error.code === "refused") {
-      subscription.problem = error.message;
-      this.#unserved(subscription, this.patienceMillis);
-      setTimeout(() => this.#add(subscription), REFUSAL_PAUSE_MILLIS * (0.5 + Math.random())).unref();
-    } else {
-      this.#byKey.delete(subscription.key);
-      for (const follower of subscription.followers) follower.end(error);
-    }
-  }
-
   #unserved(subscription: Subscription, patienceMillis: number): void {
-    this.#byKey.delete(subscription.key);
-    subscription.key = 0;
-    subscription.isOpen = false;
     if (patienceMillis === Infinity) return;
     subscription.patience ??= setTimeout(() => {
       const problem = this.#problem ?? subscription.problem ?? "its nodes have yet to answer";
       const message = `no node has served the tail of ${subscription.stream} for ${patienceMillis} ms: ${problem}`;
+      // A short deadline leaves a node no time to refuse.
+      if (subscription.connection) this.#noteFailure(subscription, subscription.connection.node);
       for (const follower of subscription.followers) follower.end(new StreamliftError("refused", message));
     }, patienceMillis);
   }
 
+  /** Keeps a main connection for as long as any subscription needs one. */
   async #run(): Promise<void> {
     this.#running = true;
-    const isWanted = () => this.#byStream.size > 0;
+    const isWanted = () => this.#waiting.size > 0;
     for (let retries = new Retries(this.transport); isWanted();) {
       await retries.outwaitLimit(isWanted);
       if (!isWanted()) break;
-      const node = retries.node;
-      const session = (this.#session = new Session(this.transport, node, this));
-      const failure = await session.ended;
-      this.#toDrop.clear();
-      for (const subscription of this.#byKey.values()) {
+      const main = (this.#main = new TailConnection(this.transport, retries.node, this));
+      for (const subscription of this.#waiting) main.add(subscription);
+      this.#waiting.clear();
+      const failure = await main.session.ended;
+      this.#main = undefined;
+      for (const subscription of main.takeAll()) {
         this.#unserved(subscription, this.patienceMillis);
-        this.#toAdd.add(subscription);
+        this.#waiting.add(subscription);
       }
-      if (session.wasSteady) retries = new Retries(this.transport);
+      if (main.session.wasSteady) retries = new Retries(this.transport);
       if (failure.error.code === "closed") continue;
       this.#problem = failure.error.message;
-      if (retries.mayMend(node, failure)) this.warn(`tails at ${node.origin}: ${failure.error.message}`);
+      if (retries.mayMend(main.node, failure)) this.warn(`tails at ${main.node.origin}: ${failure.error.message}`);
       else for (const follower of this.#followers) follower.end(failure.error);
       await retries.pause();
     }
     this.#running = false;
   }
-}
-
-function takeSome<Item>(set: Set<Item>): Item[] {
-  const taken = [];
-  for (const item of set) {
-    if (taken.length === MAX_CHANGES) break;
-    set.delete(item);
-    taken.push(item);
-  }
-  return taken;
 }

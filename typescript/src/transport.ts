@@ -5,7 +5,7 @@ import type { Socket } from "node:net";
 import type { TLSSocket } from "node:tls";
 import { closed, errorOf, malformed, StreamliftError, type WireError } from "./errors.js";
 import { allow } from "./input.js";
-import { Nodes } from "./nodes.js";
+import { type Health, Nodes, type Prober } from "./nodes.js";
 import type { ClientOptions } from "./types.js";
 
 /** A node closes a connection that has been idle for a minute. */
@@ -14,11 +14,22 @@ const IDLE_MILLIS = 30_000;
 /** A body gets time as if it went at this rate, so that a slow link is not taken for a dead node. */
 const SLOW_LINK_BYTES_PER_MILLI = 250;
 
+/** A request also gets time for the other bodies that share its link, up to this many bytes. */
+const MOST_BYTES_AHEAD = 4 << 20;
+
+/** An answer that has begun shares the link with others, and TCP can take this long to repair its losses. */
+const STALLED_ANSWER_MILLIS = 10_000;
+
+const PROBE_PATH = "/readyz";
+const PROBE_PATIENCE_MILLIS = 3_000;
+
 export interface Request {
   method: string;
   path: string;
   body?: string | undefined;
   headers?: Record<string, string>;
+  /** The stream that it is about, if that is only one. */
+  stream?: string | undefined;
   /** A field that a node's answer always has, and a stranger's would lack. */
   answerHas: string;
   /** For how long a node may be silent. */
@@ -39,7 +50,17 @@ export class Failure {
   ) {}
 }
 
-export class Transport {
+/** An attempt that its caller's deadline has ended. That says little about the node. */
+export const overdue = (inDoubt: boolean) =>
+  new Failure(new StreamliftError("refused", "the deadline passed before a node answered"), inDoubt);
+
+/** A question that was taken back, to make room for other calls. */
+export const WITHDRAWN = new Failure(new StreamliftError("refused", "no node answered while other calls were waiting"));
+
+/** Ends a request. A reason means that the node has failed it. Otherwise the function is told whether the request had left. */
+export type Abort = (why: string | ((sent: boolean) => Failure)) => void;
+
+export class Transport implements Prober {
   readonly nodes: Nodes;
   isClosed = false;
 
@@ -49,10 +70,12 @@ export class Transport {
   readonly #headers: Record<string, string> = { "content-type": "application/json" };
   readonly #plain: http.Agent;
   readonly #secured: https.Agent;
+  readonly #open = new Map<Abort, URL>();
+  #bodyBytes = 0;
 
   constructor({ nodes, inOrder, token, ca }: ClientOptions) {
     allow("boolean", inOrder, "inOrder");
-    this.nodes = new Nodes(nodes, inOrder ?? false);
+    this.nodes = new Nodes(nodes, inOrder ?? false, this);
     if (token !== undefined) {
       if (typeof token !== "string" || !/^\s*[!-~]+\s*$/.test(token)) {
         throw malformed("token must be the one word that `streamlift token create` printed");
@@ -71,37 +94,80 @@ export class Transport {
     this.#secured = new https.Agent({ ...pool, ca: pem });
   }
 
-  /** Gives the answer's JSON if its status is 200. */
-  send(node: URL, request: Request, mostMillis = Infinity): Promise<object | Failure> {
+  /**
+   * Gives the answer's JSON if its status is 200. `due` is a time of `performance.now`. Until the answer begins, the request is in
+   * `unanswered`, with the time at which it was made.
+   */
+  send(node: URL, request: Request, due = Infinity, unanswered?: Map<Abort, number>): Promise<object | Failure> {
     return new Promise((resolve) => {
-      const bodyMillis = (request.body?.length ?? 0) / SLOW_LINK_BYTES_PER_MILLI;
-      const millis = Math.ceil(Math.min(request.patienceMillis + bodyMillis, mostMillis));
+      const now = performance.now();
+      let patienceMillis = this.patienceFor(request);
+      let silentSince = now;
+      let timer: NodeJS.Timeout | undefined;
       const finish = (outcome: object | Failure) => {
-        clearTimeout(silence);
+        clearTimeout(timer);
+        unanswered?.delete(abort);
         resolve(outcome);
       };
       const abort = this.begin(node, request, finish, (response) => {
         const parts: Buffer[] = [];
+        unanswered?.delete(abort);
         response.on("data", (part: Buffer) => {
           parts.push(part);
-          silence.refresh();
+          silentSince = performance.now();
+          if (parts.length > 1) patienceMillis = Math.max(patienceMillis, STALLED_ANSWER_MILLIS);
         });
         response.on("end", () => {
           const json = response.statusCode === 200 ? parseObject(parts) : {};
           finish(request.answerHas in json ? json : this.#failureOf(node, response, parts));
         });
       });
-      const silence = setTimeout(abort, millis, `no answer within ${millis} ms`);
+      const expire = (time = performance.now()) => {
+        const silentUntil = silentSince + patienceMillis;
+        if (time >= due) abort(overdue);
+        else if (time >= silentUntil) abort(`no answer within ${patienceMillis} ms`);
+        else timer = setTimeout(expire, Math.ceil(Math.min(due - time, silentUntil - time)));
+      };
+      unanswered?.set(abort, now);
+      expire(now);
     });
   }
 
-  /** Sends a request, and returns a function that breaks it off for a reason. `failed` may be called more than once. */
+  /** For how long a node may be silent, if the request were sent now. The system takes a body at once, and does not show it leave. */
+  patienceFor({ body = "", patienceMillis }: Pick<Request, "body" | "patienceMillis">): number {
+    const bytes = 2 * body.length + Math.min(this.#bodyBytes, MOST_BYTES_AHEAD);
+    return patienceMillis + 100 * Math.floor(bytes / SLOW_LINK_BYTES_PER_MILLI / 100);
+  }
+
+  probe(node: URL): Promise<Health> {
+    if (this.isClosed) return Promise.resolve("unreachable");
+    return new Promise<Health>((resolve) => {
+      const finish = (health: Health) => {
+        clearTimeout(timer);
+        resolve(health);
+      };
+      const abort = this.begin(
+        node,
+        { method: "GET", path: PROBE_PATH },
+        () => finish("unreachable"),
+        // A proxy need not pass this path on.
+        (response) => response.resume().on("end", () => finish((response.statusCode ?? 0) < 500 ? "ready" : "unready")),
+      );
+      const timer = setTimeout(abort, PROBE_PATIENCE_MILLIS, "no answer in time");
+    });
+  }
+
+  breakOff(node: URL, reason: string): void {
+    for (const [abort, at] of this.#open) if (at === node) abort(reason);
+  }
+
+  /** Sends a request. `failed` may be called more than once. */
   begin(
     node: URL,
     { method, path, body, headers }: Pick<Request, "method" | "path" | "body" | "headers">,
     failed: (failure: Failure) => void,
     answered: (response: http.IncomingMessage) => void,
-  ): (reason: string) => void {
+  ): Abort {
     const secured = node.protocol === "https:";
     const request = (secured ? https : http).request({
       host: node.hostname.replace(/^\[|]$/g, ""),
@@ -120,13 +186,26 @@ export class Transport {
       sent = request.reusedSocket || !socket.connecting;
       if (!sent) socket.once(secured ? "secureConnect" : "connect", () => (sent = true));
     });
-    request.on("error", fail);
-    request.on("response", (response) => answered(response.on("error", fail)));
-    request.end(body);
-    return (reason) => {
-      fail(new Error(reason));
+    const abort: Abort = (why) => {
+      if (typeof why === "string") fail(new Error(why));
+      else failed(why(sent));
       request.destroy();
     };
+    const heard = () => this.nodes.heard(node);
+    request.on("error", fail);
+    request.on("response", (response) => {
+      heard();
+      answered(response.on("error", fail).on("data", heard));
+    });
+    request.on("close", () => {
+      this.#open.delete(abort);
+      this.#bodyBytes -= body?.length ?? 0;
+    });
+    this.#open.set(abort, node);
+    this.#bodyBytes += body?.length ?? 0;
+    if (path !== PROBE_PATH) this.nodes.asked(node);
+    request.end(body);
+    return abort;
   }
 
   /** Reads an answer that is not the one that was wanted. */

@@ -26,11 +26,19 @@ export async function addressOf(server: Server): Promise<string> {
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
-/** A stand-in for a node. */
-export function fakeNode(answer: (response: ServerResponse, body: string, request: IncomingMessage) => unknown) {
-  const server = createServer(
-    (request, response) => void text(request).then((body) => answer(response, body, request)),
-  );
+/** A stand-in for a node. Unless `check` is given, it passes every health check. */
+export function fakeNode(
+  answer: (response: ServerResponse, body: string, request: IncomingMessage) => unknown,
+  check: (response: ServerResponse) => unknown = (response) => response.end(),
+) {
+  const server = createServer((request, response) => {
+    if (request.url === "/readyz") check(response);
+    else
+      text(request).then(
+        (body) => answer(response, body, request),
+        () => undefined,
+      );
+  });
   return addressOf(server.on("connection", (socket) => socket.unref()));
 }
 

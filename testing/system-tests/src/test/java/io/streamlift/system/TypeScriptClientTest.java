@@ -26,6 +26,11 @@ class TypeScriptClientTest {
     }
 
     @Test
+    void itGetsPastBadNodesStreamsAndReaders() throws Exception {
+        TypeScriptProject.in(dir).run(Map.of(), "node", "--test", "test/nodes.test.js", "test/isolation.test.js");
+    }
+
+    @Test
     void itWorksOnASecuredCluster() throws Exception {
         TypeScriptProject project = TypeScriptProject.in(dir);
         try (SecuredCluster secured = new SecuredCluster("typescript")) {
