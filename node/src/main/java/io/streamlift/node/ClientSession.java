@@ -10,6 +10,7 @@ import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Timing;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ViewChange;
@@ -113,6 +114,11 @@ public final class ClientSession {
             return;
         }
         Response refusal = refusalIfStale(request, nowNanos - arrivedNanos);
+        // The registry judges its own requests. The others may be retried, since this node may be the last to hear of a
+        // new version.
+        if (refusal == null && !(request instanceof Request.Administer)) {
+            refusal = NeededVersion.refusal(request, context.membership.clusterVersion(), ErrorCode.REFUSED);
+        }
         if (refusal != null) {
             caller.send(refusal);
             return;

@@ -2,7 +2,6 @@ package io.streamlift.cli.session;
 
 import io.streamlift.client.BlockingClient;
 import io.streamlift.client.StreamliftClient;
-import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.RegistryReply;
@@ -40,13 +39,6 @@ public record Session(StreamliftClient client, Changes changes) implements AutoC
 
     public ClusterStatus status() {
         return BlockingClient.await(client.admin().status());
-    }
-
-    /** {@code what} begins the sentence with which it fails. Older servers might not be able to read the request. */
-    public void requireFifthVersion(String what) {
-        if (BlockingClient.await(client.admin().versions()).cluster() < ClusterVersion.FIFTH) {
-            throw new IllegalStateException(what + " only after 'cluster finalize'");
-        }
     }
 
     /** The cluster's id, and those that it had before its registry was rebuilt. */

@@ -19,6 +19,7 @@ final class Connection implements Transport.Inbound {
 
     private final Transport transport;
     private Transport.@Nullable Inbound listener;
+    private int release;
 
     Connection(Transport transport, ClusterView view, int node, int relay, Transport.Inbound listener) {
         this.transport = transport;
@@ -33,6 +34,11 @@ final class Connection implements Transport.Inbound {
 
     boolean isRelayed() {
         return relay != NodeList.NOBODY;
+    }
+
+    /** The newest cluster version that the node knows, once it has answered the greeting. */
+    int release() {
+        return release;
     }
 
     void handOverTo(Transport.Inbound next) {
@@ -51,6 +57,7 @@ final class Connection implements Transport.Inbound {
     @Override
     public void greeted(Hello.Reply reply) {
         if (listener != null) {
+            release = reply.release();
             clock.start(transport.nowMillis());
             listener.greeted(reply);
         }

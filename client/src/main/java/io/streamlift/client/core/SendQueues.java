@@ -2,6 +2,8 @@ package io.streamlift.client.core;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
@@ -38,8 +40,11 @@ final class SendQueues {
      * What is left to do once the requests of a turn have been sent.
      *
      * @param filled whether a queue was stopped only by the size of the turn
+     * @param unreadable the calls whose requests the node's release could not read
      */
-    record Rest(boolean filled, List<Call> late, List<Call> hopeless, List<Call> putOff) {}
+    record Rest(boolean filled, List<Call> late, List<Call> hopeless, List<Call> putOff, List<Refusal> unreadable) {}
+
+    record Refusal(Call call, Response answer) {}
 
     SendQueues(Link link, Links links, Dispatcher dispatcher) {
         this.link = link;
@@ -80,10 +85,11 @@ final class SendQueues {
     }
 
     /** Turns the calls that may go now into attempts, and adds their requests to the list. */
-    Rest drainTo(List<Request> requests, Attempts attempts, NodeClock clock, boolean hasRoom, long nowMillis) {
+    Rest drainTo(List<Request> requests, Attempts attempts, Connection connection, boolean hasRoom, long nowMillis) {
         List<Call> late = new ArrayList<>(0);
         List<Call> hopeless = new ArrayList<>(0);
         List<Call> putOff = new ArrayList<>(0);
+        List<Refusal> unreadable = new ArrayList<>(0);
         boolean filled = false;
         boolean overloaded = isOverloaded(nowMillis);
         long statedDeadlineMillis = Long.MIN_VALUE;
@@ -103,9 +109,16 @@ final class SendQueues {
                     queue.sent(call);
                     if (!attempts.resume(call)) {
                         Request attempt = call.attempt(link, attempts.begin(call));
+                        Response refusal = NeededVersion.refusal(attempt, connection.release(), ErrorCode.INVALID);
+                        if (refusal != null) {
+                            attempts.remove(attempt.id());
+                            queue.answered(call, false);
+                            unreadable.add(new Refusal(call, refusal));
+                            continue;
+                        }
                         if (Request.Deadline.appliesTo(attempt) && call.deadlineMillis != statedDeadlineMillis) {
                             statedDeadlineMillis = call.deadlineMillis;
-                            requests.add(clock.deadlineAt(statedDeadlineMillis));
+                            requests.add(connection.clock.deadlineAt(statedDeadlineMillis));
                         }
                         requests.add(attempt);
                         bytes += call.payloadBytes();
@@ -117,7 +130,7 @@ final class SendQueues {
         }
         newChanges.observe(nowMillis);
         newReads.observe(nowMillis);
-        return new Rest(filled, late, hopeless, putOff);
+        return new Rest(filled, late, hopeless, putOff, unreadable);
     }
 
     /** Hands back the calls that were taken from the queues and not sent. */
@@ -125,6 +138,7 @@ final class SendQueues {
         rest.late.forEach(dispatcher::dispatch);
         rest.hopeless.forEach(this::refuse);
         rest.putOff.forEach(call -> dispatcher.retryAfterPause(call, "its caller may have given up"));
+        rest.unreadable.forEach(refusal -> dispatcher.answered(refusal.call, refusal.answer, link));
     }
 
     /** Gives back the room of old attempts. */

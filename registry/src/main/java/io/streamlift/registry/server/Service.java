@@ -1,13 +1,12 @@
 package io.streamlift.registry.server;
 
 import io.streamlift.protocol.access.Right;
+import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.registry.Actor;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
-import io.streamlift.protocol.registry.RebuildStep;
-import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryMark;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
@@ -155,31 +154,11 @@ final class Service {
         };
     }
 
-    /** Not null for a command that a member of the fourth release could not read in the log. */
-    private static @Nullable String whatNeedsFifthVersion(RegistryRequest request) {
-        return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
-            case AdminRequest.Rebuild(var _, RebuildStep.CatchingUp _) -> "a stream that is catching up can be rebuilt";
-            case NodeRequest.Change change
-            when change.changes().stream().anyMatch(RecordChange.MarkCommitted.class::isInstance) ->
-                "the end of an exclusion is recorded";
-            case NodeRequest.Change change
-            when change.changes().stream().anyMatch(RecordChange.AwaitsMark.class::isInstance) ->
-                "an earlier exclusion is recorded";
-            case AdminRequest.NoteUnfinished _ -> "half-restored streams are counted";
-            case NodeRequest.Change change
-            when change.changes().stream().anyMatch(RecordChange.CreateForSubscriber.class::isInstance) ->
-                "a subscriber's creation can be told apart";
-            case AdminRequest.NoteRestore _ -> "every restore is recorded";
-            case AdminRequest.MergeLateRecord _ -> "a rebuilt registry takes a late record";
-            default -> null;
-        };
-    }
-
-    private static @Nullable String whatNeedsLaterVersion(RegistryRequest request, int clusterVersion) {
+    private static RegistryReply.@Nullable Rejected refusalAt(int clusterVersion, RegistryRequest request) {
         String needsFourth = clusterVersion < ClusterVersion.FOURTH ? whatNeedsFourthVersion(request) : null;
-        return needsFourth != null || clusterVersion >= ClusterVersion.FIFTH
-                ? needsFourth
-                : whatNeedsFifthVersion(request);
+        return needsFourth == null
+                ? NeededVersion.refusal(request, clusterVersion)
+                : new RegistryReply.Rejected(needsFourth + " only after 'cluster finalize'");
     }
 
     private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryMark seen, RegistryRequest request) {
@@ -187,10 +166,9 @@ final class Service {
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
         }
-        String later = whatNeedsLaterVersion(request, run.registry().clusterVersion());
-        if (later != null) {
-            return CompletableFuture.completedFuture(
-                    new RegistryReply.Rejected(later + " only after 'cluster finalize'"));
+        RegistryReply tooEarly = refusalAt(run.registry().clusterVersion(), request);
+        if (tooEarly != null) {
+            return CompletableFuture.completedFuture(tooEarly);
         }
         if (request instanceof AdminRequest.Rebuild && run.registry().clusterVersion() < ClusterVersion.FOURTH) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected("this registry is in use"));

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.wire.Hello;
 import io.streamlift.protocol.wire.MalformedException;
@@ -29,6 +30,10 @@ public final class Connection extends FrameHandler {
     private final Runnable onReady;
     private @Nullable Channel channel;
     private boolean closed;
+
+    /** The newest cluster version that the member knows, once it has answered the greeting. */
+    private int release;
+
     private long lastNumber;
     private long quietSinceNanos = System.nanoTime();
 
@@ -93,6 +98,13 @@ public final class Connection extends FrameHandler {
 
     /** Sends a call over a connection that is ready. The callback gets null if it closes first. */
     public void call(Call call, Consumer<@Nullable Answer> callback) {
+        if ((call instanceof Call.Relay relay ? relay.ask() : call) instanceof Call.Ask ask) {
+            RegistryReply unreadable = NeededVersion.refusal(ask.request(), release);
+            if (unreadable != null) {
+                callback.accept(new Answer.Reply(unreadable));
+                return;
+            }
+        }
         if (unanswered.size() == MAX_UNANSWERED) {
             close();
         }
@@ -134,6 +146,7 @@ public final class Connection extends FrameHandler {
     @Override
     protected boolean onGreeting(Channel channel, byte[] payload) {
         Hello.Reply reply = Hello.Reply.decode(payload);
+        release = reply.release();
         if (reply.accepted()) {
             channel.eventLoop().execute(onReady);
         } else if (!isRelayed()) {

@@ -21,6 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -97,7 +98,12 @@ class RollingUpgradeTest {
     @Test
     @Order(1)
     void itRollsForwardAndIsNotFinalizedWhileANodeIsOlder() throws Exception {
-        roll(allBut(node), NEWER);
+        // A node goes first, so that it has new requests to pass on to a registry that cannot read them.
+        LocalProcess first = cluster.local.nodes().getFirst();
+        restart(first, NEWER);
+        newRequestsAreRefused();
+        roll(allBut(node).stream().filter(each -> !each.equals(first)).toList(), NEWER);
+        newRequestsAreRefused();
         cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
         assertThat(cluster.cli("node list").succeeded().out()).contains("at version " + FROM + ". 5 of 6 servers");
         restart(node, NEWER);
@@ -136,6 +142,13 @@ class RollingUpgradeTest {
                 .contains("\"cluster_version\":" + (FROM + 1), "\"versions\":[" + FROM + "," + (FROM + 1) + "]");
         refusesToGoBack(node);
         refusesToGoBack(member);
+    }
+
+    /** By each node, or by the sender in its place. The load shares these connections, and none may break. */
+    private static void newRequestsAreRefused() {
+        Long broken = cluster.client.counters().join().get("broken_connections_total");
+        NewRequests.requireRefusals(cluster.client.withDeadline(Duration.ofSeconds(5)));
+        assertThat(cluster.client.counters().join()).containsEntry("broken_connections_total", broken);
     }
 
     private static long startSlowWave() {
