@@ -6,8 +6,10 @@ Found by an outside test of the feed's fixes, by a model. No release had it.
 
 **The cause.** Workers had been given heartbeats, so that a paused one loses its partitions after twelve seconds and not after a minute. A blocked thread sends none either, so each worker lost the partition before it could acknowledge the item.
 
-**The fix.** A process cannot tell the node which of the two is happening while it happens. So a worker that finds that it has stood still inside its handler asks for the limit of 60 s from then on, as 0.4.0 had. Each worker then repeats such an item at most once.
+**The first fix.** A worker that had stood still inside its handler asked for the limit of 60 s from then on, as 0.4.0 had. That broke another promise: a worker that had been paused once while an item was in hand kept its partitions for a minute at every later pause, and not for twelve seconds.
 
-**The cost.** A worker that was really paused inside its handler keeps its partitions for a minute at its next pause. Heartbeats from a second thread would avoid that, but would need a second connection and a second copy of the session's state.
+**The fix.** Such a worker now sends its heartbeats from a second thread, which runs while the handler blocks and stops when the process does. Each worker repeats a blocking item at most once.
 
-**Test.** "A worker whose handler has blocked the thread no longer lets a silence cost it its partitions", in `retries.test.ts`.
+**The cost.** That worker has one more thread and connection. Starting the thread with every worker would avoid the one repetition, but all users would pay its memory. If the thread cannot start, as when a bundler has left out its file, the worker warns and falls back to the first fix.
+
+**Test.** "Once a handler has blocked the thread, its worker's heartbeats go on while it blocks again", in `retries.test.ts`.

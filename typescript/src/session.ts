@@ -1,5 +1,6 @@
 import type { IncomingMessage } from "node:http";
 import { closed, errorOf, StreamliftError, type WireError } from "./errors.js";
+import { beginHeartbeats } from "./heartbeats.js";
 import { messageSplitter } from "./lines.js";
 import { Retries } from "./retries.js";
 import { type Abort, Failure, type Request, type Transport } from "./transport.js";
@@ -39,6 +40,7 @@ export class Session {
   #id: string | undefined;
   #steering: Promise<void> | undefined;
   #openedAt = Infinity;
+  #chunks = 0;
   #over = false;
 
   constructor(
@@ -61,6 +63,13 @@ export class Session {
   /** Whether it has worked for long enough that its end is a new fault, and not the next of a series. */
   get wasSteady(): boolean {
     return performance.now() - this.#openedAt > PROBE_AFTER_MILLIS;
+  }
+
+  /** From now until its end, its node hears from it even while this thread is blocked. It must have opened. */
+  beatFromAnotherThread(failed: (error: unknown) => void): void {
+    const request = { ...this.purpose.steering(this.#id ?? ""), patienceMillis: STEERING_PATIENCE_MILLIS };
+    const access = this.transport.accessTo(this.node);
+    void this.ended.then(beginHeartbeats({ access, request, intervalMillis: PROBE_AFTER_MILLIS }, failed));
   }
 
   /** Says that `nextBody` may have something to say. */
@@ -90,6 +99,12 @@ export class Session {
     this.#end(new Failure(new StreamliftError("refused", problem), false, true));
   }
 
+  /** If this thread was blocked, the timer has fired before the bytes that came meanwhile could be read. */
+  #endIfSilent(): void {
+    const chunks = this.#chunks;
+    setImmediate(() => chunks === this.#chunks && this.#abort("the connection is silent"));
+  }
+
   #read(response: IncomingMessage): void {
     if (response.statusCode !== 200 || !response.headers["content-type"]?.startsWith("text/event-stream")) {
       this.transport.readFailure(this.node, response, (failure) => this.#end(failure));
@@ -98,6 +113,7 @@ export class Session {
     const split = messageSplitter((event, id, data) => this.#hear(event, id, data));
     response.on("data", (chunk: Buffer) => {
       if (this.#over) return;
+      this.#chunks++;
       this.#silence.refresh();
       if (!this.purpose.sendsHeartbeats) this.#probe.refresh();
       try {
@@ -119,7 +135,7 @@ export class Session {
       this.#openedAt = performance.now();
       this.transport.nodes.hasWorked = true;
       clearTimeout(this.#silence);
-      this.#silence = setTimeout(this.#abort, SILENCE_MILLIS, "the connection is silent");
+      this.#silence = setTimeout(() => this.#endIfSilent(), SILENCE_MILLIS);
       this.purpose.opened?.(data);
       this.wake();
     } else {

@@ -68,6 +68,7 @@ export class Transport implements Prober {
   limitedUntil = 0;
 
   readonly #headers: Record<string, string> = { "content-type": "application/json" };
+  readonly #credentials: Pick<ClientOptions, "token" | "ca">;
   readonly #plain: http.Agent;
   readonly #secured: https.Agent;
   readonly #open = new Map<Abort, URL>();
@@ -89,6 +90,7 @@ export class Transport implements Prober {
     if (pem !== undefined && this.nodes.all.some((node) => node.protocol !== "https:")) {
       throw malformed("with ca, each node's address must begin with https://");
     }
+    this.#credentials = { token, ca: pem };
     const pool = { keepAlive: true, timeout: IDLE_MILLIS, maxFreeSockets: Infinity };
     this.#plain = new http.Agent(pool);
     this.#secured = new https.Agent({ ...pool, ca: pem });
@@ -137,6 +139,11 @@ export class Transport implements Prober {
   patienceFor({ body = "", patienceMillis }: Pick<Request, "body" | "patienceMillis">): number {
     const bytes = 2 * body.length + Math.min(this.#bodyBytes, MOST_BYTES_AHEAD);
     return patienceMillis + 100 * Math.floor(bytes / SLOW_LINK_BYTES_PER_MILLI / 100);
+  }
+
+  /** The options of another transport, for that node alone. */
+  accessTo(node: URL): ClientOptions {
+    return { nodes: [node.href], ...this.#credentials };
   }
 
   probe(node: URL): Promise<Health> {

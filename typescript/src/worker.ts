@@ -69,6 +69,9 @@ export class Worker implements FeedWorker, Purpose {
   #heartbeatAt = 0;
   #itemsInHand = 0;
 
+  /** Whether this thread has ever stood still inside the handler. Only then is a second thread worth its memory. */
+  #handlerMayBlock = false;
+
   /** Whether this session begins no more items. */
   #isStale = false;
 
@@ -124,6 +127,7 @@ export class Worker implements FeedWorker, Purpose {
       this.opening.headers = { ...this.opening.headers, "streamlift-incarnation": incarnation };
     this.#heartbeatAt = performance.now();
     this.#nodeTakesAlso = incarnation !== undefined;
+    if (this.#handlerMayBlock) this.#session?.beatFromAnotherThread((error) => this.#doWithoutHeartbeats(error));
     this.#starting?.resolve();
     this.#starting = undefined;
   }
@@ -160,8 +164,14 @@ export class Worker implements FeedWorker, Purpose {
     if (this.#isStale || performance.now() - this.#heartbeatAt < LONGEST_PAUSE_MILLIS) return;
     this.#isStale = true;
     // The handler may have kept the thread. It would do so at each worker that took the item over, and none would ever get past it.
-    if (this.#itemsInHand > 0) this.opening.headers = { ...this.opening.headers, "streamlift-heartbeats": "false" };
+    this.#handlerMayBlock ||= this.#itemsInHand > 0;
     this.#finishSession((session) => session.endAsLost("this process has been paused"));
+  }
+
+  /** A bundler may have left the thread's file out. The node then waits a minute for a worker that is silent. */
+  #doWithoutHeartbeats(error: unknown): void {
+    this.opening.headers = { ...this.opening.headers, "streamlift-heartbeats": "false" };
+    this.warn(`worker of ${this.group}: no thread for heartbeats could be started: ${String(error)}`);
   }
 
   async #handle(kind: string, wire: WireItem): Promise<boolean> {

@@ -1,7 +1,9 @@
 // What a call does after each kind of answer, against stand-ins for nodes.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
+import { Worker } from "node:worker_threads";
 import {
   type AppendOptions,
   type FeedItem,
@@ -10,7 +12,7 @@ import {
   type StreamliftError,
   UnknownOutcomeError,
 } from "@streamlift/client";
-import { deadNode, eventually, fakeNode, range } from "./helpers.js";
+import { deadNode, eventually, fakeNode, PATIENCE_MILLIS, range } from "./helpers.js";
 
 type Answer = (response: ServerResponse) => unknown;
 
@@ -230,12 +232,12 @@ test("a worker that reconnects names its group's incarnation, and ends if that g
 /** A node that sends a worker three items of as many streams, and then ends its next worker. */
 async function feeding() {
   const acknowledgements: string[] = [];
-  const heartbeats: unknown[] = [];
+  let workers = 0;
   const node = await fakeNode((response, body, request) => {
     if (request.url?.endsWith("/ack")) {
       acknowledgements.push(body);
       json(200, { unacknowledged: 0 })(response);
-    } else if (heartbeats.push(request.headers["streamlift-heartbeats"]) > 1) {
+    } else if (++workers > 1) {
       deleted(response);
     } else {
       const items = range(3).map((i) => `event: deleted\nid: ${i + 1}\ndata: {"stream":"${i + 1}"}\n\n`);
@@ -244,7 +246,7 @@ async function feeding() {
         .write(`event: worker\ndata: {"id":"1","incarnation":"77"}\n\n${items.join("")}`);
     }
   });
-  return { acknowledgements, heartbeats, client: new Streamlift({ nodes: [node] }) };
+  return { acknowledgements, client: new Streamlift({ nodes: [node] }) };
 }
 
 test("a worker acknowledges the items that follow a slow one", async () => {
@@ -261,14 +263,37 @@ test("a worker acknowledges the items that follow a slow one", async () => {
   assert.equal(acknowledgements.at(-1), '{"through":3}');
 });
 
-test("a worker whose handler has blocked the thread no longer lets a silence cost it its partitions", async (context) => {
-  const { heartbeats, client } = await feeding();
-  const now = performance.now.bind(performance);
-  const worker = await client.joinGroup("g", {}, () => {
-    context.mock.method(performance, "now", () => now() + 20_000);
+/** Sends each worker one item. It counts the acknowledgements of the second, if that has promised heartbeats. */
+const NODE_IN_A_THREAD = `
+  const { parentPort, workerData: beats } = require("node:worker_threads");
+  const promised = [];
+  const server = require("node:http").createServer((request, response) => {
+    if (request.url.endsWith("/ack")) {
+      if (request.url.includes("/2/") && promised[1] === "true") Atomics.add(beats, 0, 1), Atomics.notify(beats, 0);
+      return response.end('{"unacknowledged":0}');
+    }
+    const id = promised.push(request.headers["streamlift-heartbeats"]);
+    response.writeHead(200, { "content-type": "text/event-stream" });
+    response.write('event: worker\\ndata: {"id":"' + id + '"}\\n\\nevent: deleted\\nid: 1\\ndata: {"stream":"s"}\\n\\n');
   });
-  await assert.rejects(worker.ended, { code: "deleted" });
-  assert.deepEqual(heartbeats, ["true", "false"]);
+  server.listen(0, "127.0.0.1", () => parentPort.postMessage(server.address().port));`;
+
+test("once a handler has blocked the thread, its worker's heartbeats go on while it blocks again", async (context) => {
+  const beats = new Int32Array(new SharedArrayBuffer(4));
+  const node = new Worker(NODE_IN_A_THREAD, { eval: true, workerData: beats });
+  context.after(() => node.terminate());
+  const client = new Streamlift({ nodes: [`http://127.0.0.1:${String(await once(node, "message"))}`] });
+  const now = performance.now.bind(performance);
+  let items = 0;
+  const worker = await client.joinGroup("g", {}, () => {
+    if (++items === 1) context.mock.method(performance, "now", () => now() + 20_000);
+    else {
+      // This thread may have sent one just before.
+      for (const seen of [0, 1]) assert.notEqual(Atomics.wait(beats, 0, seen, PATIENCE_MILLIS), "timed-out");
+      worker.close();
+    }
+  });
+  await worker.ended;
 });
 
 test("a worker that was paused acknowledges what it has handled, and drops the items that have waited", async (context) => {
