@@ -13,7 +13,7 @@ The test makes random samples of every request from its declaration, and has the
 
 The same test has the old codec read samples of every answer whose kind it knows, which covers a client of 0.4.0 against these servers.
 
-**Which failure.** A sender that sees an older release fails the call for good, since no cluster is finalized while such a server runs. A node of this release answers "refused", which is retried, since it may only be the last to hear of the new version.
+**Which failure.** A sender that sees an older release fails the call for good, since no cluster is finalized while such a server runs. A node of this release may only be the last to hear of the new version, so it first asks the registry. At first it always answered "refused", which is retried. `RollingUpgradeTest` showed that the caller then waits out its deadline, and may be told only that the node did not answer.
 
 **Cost.** None on a finalized cluster, where each check is one comparison of two numbers. Before that, a request costs one lookup in a small map. That was not timed.
 

@@ -13,6 +13,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.ViewChange;
 import io.streamlift.protocol.cluster.ViewHistory;
 import io.streamlift.protocol.registry.AdminRequest;
@@ -114,13 +115,15 @@ public final class ClientSession {
             return;
         }
         Response refusal = refusalIfStale(request, nowNanos - arrivedNanos);
-        // The registry judges its own requests. The others may be retried, since this node may be the last to hear of a
-        // new version.
-        if (refusal == null && !(request instanceof Request.Administer)) {
-            refusal = NeededVersion.refusal(request, context.membership.clusterVersion(), ErrorCode.REFUSED);
-        }
         if (refusal != null) {
             caller.send(refusal);
+            return;
+        }
+        // The registry judges its own requests.
+        if (!(request instanceof Request.Administer)
+                && NeededVersion.refusal(request, context.membership.clusterVersion())
+                        instanceof Response.Failure early) {
+            refuseAsTooEarly(shard, caller, early);
             return;
         }
         if (request instanceof Request.Append) {
@@ -150,6 +153,15 @@ public final class ClientSession {
             case Request.FetchView fetch -> caller.send(answer(fetch, context.membership.views()));
             case Request.Administer administer -> shard.forward(administer, reply -> passOn(caller, administer, reply));
         }
+    }
+
+    /** This node may be the last to hear of a new version, so the refusal is final only if the registry bears it out. */
+    private static void refuseAsTooEarly(Shard shard, Caller caller, Response.Failure refusal) {
+        shard.forward(new Request.Administer(refusal.id(), new AdminRequest.GetVersions()), reply -> {
+            boolean isFinal = reply instanceof RegistryReply.Versions(var versions)
+                    && versions.cluster() < ClusterVersion.CURRENT;
+            caller.send(isFinal ? refusal : new Response.Failure(refusal.id(), ErrorCode.REFUSED, refusal.message()));
+        });
     }
 
     private void passOn(Caller caller, Request.Administer request, RegistryReply reply) {

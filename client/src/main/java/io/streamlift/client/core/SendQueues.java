@@ -2,7 +2,6 @@ package io.streamlift.client.core;
 
 import static java.util.Objects.requireNonNull;
 
-import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -109,7 +108,7 @@ final class SendQueues {
                     queue.sent(call);
                     if (!attempts.resume(call)) {
                         Request attempt = call.attempt(link, attempts.begin(call));
-                        Response refusal = NeededVersion.refusal(attempt, connection.release(), ErrorCode.INVALID);
+                        Response refusal = NeededVersion.refusal(attempt, connection.release());
                         if (refusal != null) {
                             attempts.remove(attempt.id());
                             queue.answered(call, false);

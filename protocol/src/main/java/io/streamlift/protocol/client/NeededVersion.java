@@ -49,9 +49,8 @@ public final class NeededVersion {
      * The answer to give in the place of a receiver that cannot take the request, or null if it can.
      *
      * @param version the newest that the receiver's release knows, or that of the cluster
-     * @param code that of a failure. A request for the registry is rejected as the registry would
      */
-    public static @Nullable Response refusal(Request request, int version, ErrorCode code) {
+    public static @Nullable Response refusal(Request request, int version) {
         if (version >= ClusterVersion.CURRENT) {
             return null;
         }
@@ -60,7 +59,7 @@ public final class NeededVersion {
             return rejection == null ? null : new Response.Administered(request.id(), rejection);
         }
         String reason = reasonAgainst(request);
-        return reason == null ? null : new Response.Failure(request.id(), code, reason);
+        return reason == null ? null : new Response.Failure(request.id(), ErrorCode.INVALID, reason);
     }
 
     /** The same, for the registry. */

@@ -3,7 +3,6 @@ package io.streamlift.protocol.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.streamlift.protocol.client.ClientCodec;
-import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
@@ -78,11 +77,10 @@ class NeededVersionTest {
                                     codec.getMethod("decodeRequests", byte[].class, Consumer.class)
                                             .invoke(null, bytes, rejected)));
 
-            assertThat(NeededVersion.refusal(request, RELEASE, ErrorCode.INVALID) != null)
+            assertThat(NeededVersion.refusal(request, RELEASE) != null)
                     .as(ADVICE, request)
                     .isEqualTo(!understood);
-            assertThat(NeededVersion.refusal(request, ClusterVersion.CURRENT, ErrorCode.INVALID))
-                    .isNull();
+            assertThat(NeededVersion.refusal(request, ClusterVersion.CURRENT)).isNull();
         }
     }
 

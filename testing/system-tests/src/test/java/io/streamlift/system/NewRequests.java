@@ -53,6 +53,9 @@ final class NewRequests {
             all.forEach(request -> answers.add(ClientHooks.askNode(client, node.id(), request, Response.class)
                     .handle((answer, failure) -> request.apply(0) + " to " + node.name() + ": " + answer + failure)));
         }
-        assertThat(answers).allSatisfy(answer -> assertThat(answer.join()).contains("only after 'cluster finalize'"));
+        assertThat(answers)
+                .allSatisfy(answer -> assertThat(answer.join())
+                        .contains("only after 'cluster finalize'")
+                        .doesNotContain("time ran out"));
     }
 }

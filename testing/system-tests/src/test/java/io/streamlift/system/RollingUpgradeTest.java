@@ -21,7 +21,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -147,7 +146,7 @@ class RollingUpgradeTest {
     /** By each node, or by the sender in its place. The load shares these connections, and none may break. */
     private static void newRequestsAreRefused() {
         Long broken = cluster.client.counters().join().get("broken_connections_total");
-        NewRequests.requireRefusals(cluster.client.withDeadline(Duration.ofSeconds(5)));
+        NewRequests.requireRefusals(cluster.client);
         assertThat(cluster.client.counters().join()).containsEntry("broken_connections_total", broken);
     }
 
