@@ -10,4 +10,4 @@
 
 **Tests.** `RetriesTest`.
 
-**What remains.** A write to a socket has no timeout, so an upload that stalls half way ends only at its limit of five minutes, and is tried twice.
+**An upload that stalled half way** still held a command for ten minutes, since a write to a socket has no timeout, and only the attempt's limit of five minutes ended it. Each upload now runs on a virtual thread, which `UploadWatch` interrupts once the body has stood still for 30 s. `UploadWatchTest` shows that, and that a slow upload goes on.

@@ -4,7 +4,6 @@ import io.streamlift.backup.store.BackupStore;
 import io.streamlift.backup.store.BackupStore.Entry;
 import io.streamlift.backup.store.Bucket;
 import io.streamlift.backup.store.BucketStore;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
@@ -16,7 +15,6 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -162,13 +160,15 @@ public final class S3Bucket implements Bucket {
 
     /** The digest has the server refuse bytes that were damaged on their way. */
     private boolean upload(String key, byte[] bytes, @Nullable String ifNoneMatch) {
-        var answer = client.putObject(
-                put -> put.bucket(address.bucket())
-                        .key(address.prefix() + key)
-                        .ifNoneMatch(ifNoneMatch)
-                        .contentMD5(Md5Utils.md5AsBase64(bytes)),
-                RequestBody.fromContentProvider(
-                        () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
+        var answer = UploadWatch.run(
+                bytes,
+                S3Clients.SILENCE_LIMIT,
+                body -> client.putObject(
+                        put -> put.bucket(address.bucket())
+                                .key(address.prefix() + key)
+                                .ifNoneMatch(ifNoneMatch)
+                                .contentMD5(Md5Utils.md5AsBase64(bytes)),
+                        body));
         requireOfServer(answer.eTag() != null && isEmpty(answer));
         return true;
     }

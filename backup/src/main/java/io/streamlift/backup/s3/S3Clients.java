@@ -19,7 +19,10 @@ import software.amazon.awssdk.services.s3.S3Client;
  * metadata address. So all are given, also where they repeat its default. Retries are left to {@link Retries}.
  */
 public final class S3Clients {
-    /** Only this ends an upload that has stalled. It lets each of them be as slow as 30 KB/s. */
+    /** For how long a server may neither send nor take a byte. */
+    static final Duration SILENCE_LIMIT = Duration.ofSeconds(30);
+
+    /** This ends a request that only trickles. It lets each upload be as slow as 30 KB/s. */
     private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(5);
 
     private S3Clients() {}
@@ -50,7 +53,7 @@ public final class S3Clients {
                         client.retryStrategy(DefaultRetryStrategy.doNotRetry()).apiCallAttemptTimeout(ATTEMPT_LIMIT))
                 .httpClientBuilder(UrlConnectionHttpClient.builder()
                         .connectionTimeout(Duration.ofSeconds(5))
-                        .socketTimeout(Duration.ofSeconds(30))
+                        .socketTimeout(SILENCE_LIMIT)
                         .proxyConfiguration(ProxyConfiguration.builder()
                                 .useEnvironmentVariablesValues(false)
                                 .build()))
