@@ -1,6 +1,6 @@
 # How a request says which version it needs
 
-**Problem.** A server closes a connection on which it gets a request that it cannot read. The callers of the eleven new requests that a client can send each tested the cluster's version, and the registry had a list of its own for logged commands. A twelfth request with no test would have compiled and passed.
+**Problem.** A server closes a connection on which it gets a request that it cannot read. The callers of this release's new requests each tested the cluster's version, and the registry had a list of its own for logged commands. Another request with no test would have compiled and passed.
 
 | option | why not |
 |---|---|

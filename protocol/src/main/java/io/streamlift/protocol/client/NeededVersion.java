@@ -3,16 +3,18 @@ package io.streamlift.protocol.client;
 import static java.util.Map.entry;
 
 import io.streamlift.protocol.cluster.ClusterVersion;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.registry.RecordChange;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ public final class NeededVersion {
                     Request.Retain.class,
                     retain -> retain.intent() == Request.Retain.Intent.ASKS_FOR_GONE_IDS,
                     "a node tells the ids of events that are gone"),
+            when(Retention.class, Retention::hasTwoPositions, "a record tells expiry from truncation"),
             always(AdminRequest.CountVouches.class, "vouches are counted"),
             always(AdminRequest.GetChosenSettings.class, "the registry tells which settings were chosen"),
             always(AdminRequest.GetLastExclusion.class, "a stream's last exclusion is kept"),
@@ -67,26 +70,43 @@ public final class NeededVersion {
         if (version >= ClusterVersion.CURRENT) {
             return null;
         }
-        return partsOf(request instanceof AdminRequest admin ? admin.unwrapped() : request)
-                .flatMap(part -> Stream.ofNullable(reasonAgainst(part)))
-                .findFirst()
-                .map(RegistryReply.Rejected::new)
-                .orElse(null);
+        String reason = reasonAgainst(request instanceof AdminRequest admin ? admin.unwrapped() : request);
+        return reason == null ? null : new RegistryReply.Rejected(reason);
     }
 
-    private static Stream<?> partsOf(RegistryRequest request) {
-        if (request instanceof NodeRequest.Change change) {
-            return Stream.concat(Stream.of(change), change.changes().stream());
+    private static @Nullable String reasonAgainst(Object request) {
+        Function<Object, @Nullable String> rule = RULES.get(request.getClass());
+        String what = rule == null ? null : rule.apply(request);
+        if (what != null) {
+            return what + " only after 'cluster finalize'";
         }
-        return request instanceof AdminRequest.Rebuild rebuild
-                ? Stream.of(rebuild, rebuild.step())
-                : Stream.of(request);
+        for (Object part : partsOf(request)) {
+            String reason = reasonAgainst(part);
+            if (reason != null) {
+                return reason;
+            }
+        }
+        return null;
     }
 
-    private static @Nullable String reasonAgainst(Object part) {
-        Function<Object, @Nullable String> rule = RULES.get(part.getClass());
-        String what = rule == null ? null : rule.apply(part);
-        return what == null ? null : what + " only after 'cluster finalize'";
+    /** Those that have rules, or parts that do. */
+    private static List<?> partsOf(Object whole) {
+        if (whole instanceof Request.Retain retain) {
+            return List.of(retain.wanted());
+        } else if (whole instanceof NodeRequest.Change change) {
+            return change.changes();
+        } else if (whole instanceof RecordChange.OfRetention change) {
+            return List.of(change.retain().retention());
+        } else if (whole instanceof AdminRequest.CreateStreams create) {
+            return create.streams().stream().map(NewStream::retention).toList();
+        } else if (whole instanceof AdminRequest.Rebuild rebuild) {
+            return List.of(rebuild.step());
+        } else if (whole instanceof RebuildStep.Streams step) {
+            return step.streams().stream()
+                    .map(each -> each.record().retention())
+                    .toList();
+        }
+        return List.of();
     }
 
     private static Map.Entry<Class<?>, Function<Object, @Nullable String>> always(Class<?> kind, String what) {

@@ -11,6 +11,7 @@ import io.streamlift.protocol.registry.NodeRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RegistryRequest;
+import io.streamlift.protocol.wire.Frames;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import java.io.IOException;
@@ -105,7 +106,7 @@ class NeededVersionTest {
             Object content = response instanceof Response.Administered given ? given.reply() : response;
             boolean isKnown = released.findResource(content.getClass().getName().replace('.', '/') + ".class") != null;
             if (isKnown && !(response instanceof Response.Page page && page.bounds() != null)) {
-                byte[] bytes = ClientCodec.encodeResponses(List.of(response));
+                byte[] bytes = bytesForTheLastRelease(response);
                 Echo echo = () -> codec.getMethod("encodeResponses", List.class)
                         .invoke(
                                 null,
@@ -148,6 +149,13 @@ class NeededVersionTest {
                         beat.panelVersion(),
                         beat.testimonies())
                 : request;
+    }
+
+    private static byte[] bytesForTheLastRelease(Response response) {
+        WireWriter out = new WireWriter();
+        out.setReaderRelease(RELEASE);
+        ClientCodec.writeResponseFrame(List.of(response), 0, out);
+        return Arrays.copyOfRange(out.toByteArray(), Frames.HEADER_BYTES, out.size());
     }
 
     private static byte[] bytesOf(RegistryRequest request) {

@@ -8,9 +8,11 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
+import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.registry.AdminRequest;
+import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RebuildStep;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
@@ -23,9 +25,11 @@ import java.util.function.LongFunction;
 final class NewRequests {
     private static final StreamName STREAM = StreamName.of("chat/0");
     private static final StreamRecord RECORD = new StreamRecord(1, NodeList.of(1), NodeList.EMPTY);
+    private static final Retention EXPIRED = Retention.EVERYTHING.hidingBelow(1);
 
     private static final List<AdminRequest> FOR_THE_REGISTRY = List.of(
             new AdminRequest.CountVouches(),
+            new AdminRequest.CreateStreams(List.of(new NewStream(StreamName.of("new"), 1, EXPIRED))),
             new AdminRequest.GetChosenSettings(),
             new AdminRequest.GetLastExclusion(STREAM),
             new AdminRequest.ListNearlyFull(),
@@ -39,6 +43,7 @@ final class NewRequests {
 
     private static final List<LongFunction<Request>> FOR_A_NODE = List.of(
             id -> new Request.AskFeedLag(id, FeedSetting.NEVER, false),
+            id -> new Request.Retain(id, STREAM, 0, false, 1, Request.ANY_POSITION, EXPIRED),
             id -> new Request.AllowExpiry(id, 0, 0),
             id -> Request.Retain.question(id, STREAM, 0, false, Request.Retain.Intent.ASKS_FOR_GONE_IDS));
 
