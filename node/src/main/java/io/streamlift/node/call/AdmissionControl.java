@@ -63,6 +63,9 @@ public final class AdmissionControl {
     /** See {@link Call#keepDeadline}. */
     final List<Call> unattended = new ArrayList<>();
 
+    /** See {@link Call#setAside}. */
+    int callsSetAside;
+
     /** By identity, for as long as it has a connection. */
     private final Map<Object, Account> accounts = new HashMap<>();
 
@@ -149,11 +152,12 @@ public final class AdmissionControl {
      * @param idleCalls how many of the open calls are in nobody's way, and so count only by their memory
      */
     public boolean admit(Call call, int idleCalls) {
+        int activeCalls = openCalls - idleCalls - callsSetAside;
         boolean room = heldBytes <= mostBytes()
-                && openCalls - idleCalls <= mostCallsFor(call)
+                && activeCalls <= mostCallsFor(call)
                 && requestMeter.hasRoomFor(Claim.REQUESTS);
         latelyAdmitted += room ? 1 : 0;
-        mostActiveCalls = Math.max(mostActiveCalls, openCalls - idleCalls);
+        mostActiveCalls = Math.max(mostActiveCalls, activeCalls);
         return room;
     }
 

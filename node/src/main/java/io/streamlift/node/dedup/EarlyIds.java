@@ -7,20 +7,25 @@ import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replica.Role;
 import io.streamlift.node.replica.Sealer;
 import io.streamlift.node.row.RowRole;
-import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The role of the node that would lead a long stream next: it gathers the recent ids while it only follows. A hot stream
- * has a million, and its appends would otherwise wait for all of them after a move, a failover or a handing back. See
- * journal/recent-ids.md.
+ * The role of a follower that keeps a stream's recent ids, because it may lead next. A hot stream has a million, and its appends would
+ * otherwise wait for all of them at each change of leader. See journal/recent-ids.md.
  *
- * <p>Only committed events are read, so the ids hold under any later ballot, unless the stream is recovered by force.
+ * <p>An heir gathers them whatever that costs. The other followers of a hot stream, its last leader among them, keep them for a
+ * failover, and only in memory that is to spare.
  */
-public final class EarlyIds implements Role {
+public final class EarlyIds implements Role, IdGatherer.Listener {
     /** Ids that have not been added to for this long are few, or their handover is not coming. */
     private static final long KEEP_MILLIS = 60_000;
+
+    /** A follower counts as an heir for this long after it was last asked to get ready. */
+    private static final long HEIR_MILLIS = 10_000;
+
+    /** A load that has failed is not begun again for this long. */
+    private static final long RETRY_MILLIS = 10_000;
 
     /** A stream is hot if it has had this many events since its last seal. */
     private static final int HOT_EVENTS = 128;
@@ -28,21 +33,28 @@ public final class EarlyIds implements Role {
     /** More are gathered whenever this many have been committed. */
     private static final int STEP_EVENTS = 512;
 
+    /** How far an heir is with its ids. */
+    public enum Readiness {
+        READY,
+        GATHERING,
+
+        /** It has no room for them, or its history is damaged. */
+        UNABLE
+    }
+
     private final DedupContext shard;
     private final Replica replica;
-    private final int recoveryEpoch;
     private long gatheredMillis;
+    private long heirUntilMillis = Long.MIN_VALUE;
+    private long retryMillis = Long.MIN_VALUE;
 
-    /** The last load that was completed, and the one that is adding to it. */
-    private @Nullable IdLoader complete;
-
-    private @Nullable IdLoader running;
+    /** Null once it has been given up. The role stays for a while, so that the next piece does not begin another load. */
+    private @Nullable IdGatherer gatherer;
 
     private EarlyIds(DedupContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
-        recoveryEpoch = replica.record().recovery().epoch();
-        replica.setRole(this);
+        gatheredMillis = shard.nowMillis();
     }
 
     /** Begins or goes on if that is due, after the replica has been sent a piece of its leader's log. */
@@ -53,63 +65,112 @@ public final class EarlyIds implements Role {
                 && replica.state().copyBytes() >= Sealer.LONG_BYTES
                 && piece.end().isAfter(piece.committed())
                 && piece.end().equals(replica.log().last())
-                && isNextToLead(shard, replica)) {
-            new EarlyIds(shard, replica).gather();
+                && mayLeadNext(shard, replica)) {
+            begin(shard, replica).gather(false);
         }
     }
 
-    /** The member that keeps the ids of a hot stream, or {@link NodeList#NOBODY}. It is also the one that clients try after a failure. */
-    public static int nextInLine(StreamRecord record, int leader) {
-        return record.quorum().first(member -> member != leader);
+    /**
+     * Has a follower gather the ids as an heir. The replica must not have a leader's role.
+     *
+     * @param hurry whether the stream is suffering under its present leader
+     */
+    public static Readiness prepare(DedupContext shard, Replica replica, boolean hurry) {
+        if (replica.log().last().position() - replica.log().floor() < shard.idBudget.manyIds()) {
+            return Readiness.READY;
+        }
+        return (replica.role() instanceof EarlyIds early ? early : begin(shard, replica)).prepare(hurry);
     }
 
-    /** A failover is less sure to come than the end of a move, so it gets only memory that is to spare, and only for a hot stream. */
-    private static boolean isNextToLead(DedupContext shard, Replica replica) {
-        StreamRecord record = replica.record();
-        if (record.isMoving()) {
-            return record.next().get(0) == shard.self();
+    /** The role of a leader that steps down with a table that is in step with its log, or null if that is not worth keeping. */
+    public static @Nullable EarlyIds keeping(DedupContext shard, Replica replica, RecentIds ids) {
+        if (!ids.areMany()) {
+            return null;
         }
+        EarlyIds early = new EarlyIds(shard, replica);
+        early.gatherer =
+                new IdGatherer(shard, replica, ids, replica.log().committed().position(), early);
+        return early;
+    }
+
+    static EarlyIds continuing(DedupContext shard, Replica replica, IdGatherer gatherer) {
+        EarlyIds early = new EarlyIds(shard, replica);
+        early.gatherer = gatherer.passTo(early);
+        return early;
+    }
+
+    private static EarlyIds begin(DedupContext shard, Replica replica) {
+        EarlyIds early = new EarlyIds(shard, replica);
+        replica.setRole(early);
+        return early;
+    }
+
+    private static boolean mayLeadNext(DedupContext shard, Replica replica) {
         StreamLog log = replica.log();
+        return isHeirOfMove(shard, replica.record())
+                || (log.last().position() - log.memoryStart() >= HOT_EVENTS
+                        && replica.record().lists(shard.self())
+                        && shard.idBudget.hasRoomToSpare());
+    }
 
-        return log.last().position() - log.memoryStart() >= HOT_EVENTS
-                && nextInLine(record, replica.state().promised().node()) == shard.self()
-                && shard.idBudget.hasRoomToSpare();
+    private static boolean isHeirOfMove(DedupContext shard, StreamRecord record) {
+        return record.isMoving() && record.next().get(0) == shard.self();
+    }
+
+    private Readiness prepare(boolean hurry) {
+        heirUntilMillis = shard.nowMillis() + HEIR_MILLIS;
+        if (shard.nowMillis() < retryMillis) {
+            return Readiness.UNABLE;
+        }
+        gatheredMillis = shard.nowMillis();
+        if (gatherer == null || !gatherer.isNearlyComplete()) {
+            gather(hurry);
+        }
+        return gatherer != null && gatherer.isNearlyComplete() ? Readiness.READY : Readiness.GATHERING;
     }
 
     private void gatherIfDue() {
-        if (complete != null
-                && running == null
-                && replica.log().committed().position() - complete.end() >= STEP_EVENTS) {
-            if (replica.record().isMoving() || shard.idBudget.hasRoomToSpare()) {
-                complete.ids().forgetExpired(shard.clock.judged());
-                gather();
-            } else {
-                giveUp();
-            }
+        IdGatherer current = gatherer;
+        if (current == null || current.isLoading() || current.lag() < STEP_EVENTS) {
+            return;
+        }
+        if (shard.nowMillis() < heirUntilMillis
+                || isHeirOfMove(shard, replica.record())
+                || shard.idBudget.hasRoomToSpare()) {
+            current.ids().forgetExpired(shard.clock.judged());
+            gather(false);
+        } else {
+            giveUp();
             shard.cache.account(replica);
         }
     }
 
-    private void gather() {
+    private void gather(boolean hurry) {
         gatheredMillis = shard.nowMillis();
-        IdLoader loader = new IdLoader(shard, replica, replica.log().committed().position(), complete);
-        Runnable completed = () -> {
-            complete = loader;
-            running = null;
-        };
-        running = loader;
-        if (loader.isComplete()) {
-            completed.run();
-        } else {
-            loader.start(completed, _ -> giveUp());
+        if (gatherer == null) {
+            gatherer = new IdGatherer(shard, replica, this);
         }
+        var _ = gatherer.gather(replica.log().committed().position(), hurry);
+        shard.cache.account(replica);
     }
 
-    /** The last load that is complete, if it still holds for the replica. It is given only once. */
-    @Nullable
-    IdLoader take() {
-        IdLoader taken = replica.record().recovery().epoch() == recoveryEpoch ? complete : null;
+    @Override
+    public void loaded() {
+        gatheredMillis = shard.nowMillis();
+    }
+
+    @Override
+    public void failed(String reason) {
+        retryMillis = shard.nowMillis() + RETRY_MILLIS;
         giveUp();
+        shard.cache.account(replica);
+    }
+
+    /** What it has gathered, with any load that is under way. It is given only once. */
+    @Nullable
+    IdGatherer take() {
+        IdGatherer taken = gatherer;
+        gatherer = null;
         return taken;
     }
 
@@ -119,16 +180,16 @@ public final class EarlyIds implements Role {
     }
 
     private void giveUp() {
-        if (running != null) {
-            running.cancel();
+        if (gatherer != null) {
+            gatherer.cancel();
+            gatherer = null;
         }
-        running = null;
-        complete = null;
     }
 
+    /** The log of a node outside the quorum is dropped with every new record. */
     @Override
     public void recordChanged(StreamRecord record) {
-        if (!record.quorum().contains(shard.self()) || record.isMoving()) {
+        if (!record.quorum().contains(shard.self()) || gatherer == null || !gatherer.holdsForReplica()) {
             end();
         }
     }
@@ -138,16 +199,17 @@ public final class EarlyIds implements Role {
 
     @Override
     public boolean tidy(long nowMillis, boolean shrink) {
-        boolean ended = shrink || nowMillis - gatheredMillis > KEEP_MILLIS;
+        boolean loading = gatherer != null && gatherer.isLoading();
+        boolean ended = shrink || (!loading && nowMillis - gatheredMillis > KEEP_MILLIS);
         boolean moving = replica.record().isMoving();
         if (ended) {
             giveUp();
         }
-        // While the move lasts it stays, so that no second load begins.
+        // While the move lasts it stays, so that no second load begins unasked.
         if (ended && !moving) {
             end();
         }
-        return ended || !moving;
+        return ended || !(moving || loading);
     }
 
     @Override
@@ -172,8 +234,7 @@ public final class EarlyIds implements Role {
 
     @Override
     public long idBytes() {
-        IdLoader loader = running == null ? complete : running;
-        return loader == null ? 0 : loader.ids().sizeBytes();
+        return gatherer == null ? 0 : gatherer.ids().sizeBytes();
     }
 
     private void end() {

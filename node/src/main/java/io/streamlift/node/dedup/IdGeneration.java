@@ -71,9 +71,13 @@ final class IdGeneration {
         int offset = (int) (position - base);
         leastOffset = Math.min(leastOffset, offset);
         greatestOffset = Math.max(greatestOffset, offset);
-        count++;
         long[] page = pageOf(print);
         int at = seek(page, print);
+        if (at <= countOf(page) && page[at] == (print | offset)) {
+            // An event that was uncommitted when it was entered is entered again.
+            return;
+        }
+        count++;
         if (holds(page, at, print)) {
             page[at] |= ANYWHERE;
             return;
@@ -100,6 +104,11 @@ final class IdGeneration {
         return offset == ANYWHERE
                 ? new Suspect(base + leastOffset, base + greatestOffset + 1, true)
                 : new Suspect(base + offset, base + offset + 1, true);
+    }
+
+    /** How many positions lie between its first and its last entry. A large append has only one entry. */
+    int span() {
+        return Math.max(0, greatestOffset - leastOffset + 1);
     }
 
     /** For prefetching: reads a small table. The result means nothing. */

@@ -59,7 +59,7 @@ final class IdPages {
                 && !beingRead.contains(position)
                 && holding(position) == null) {
             beingRead.add(position);
-            shard.history.ids(replica, position, position + 1, Long.MIN_VALUE, () -> true, read -> {
+            shard.history.ids(replica, position, position + 1, Long.MIN_VALUE, 1, () -> true, read -> {
                 beingRead.remove(Long.valueOf(position));
                 read.forEach(this::keep);
             });

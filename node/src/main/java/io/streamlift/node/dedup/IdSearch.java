@@ -2,6 +2,7 @@ package io.streamlift.node.dedup;
 
 import io.streamlift.node.call.Call;
 import io.streamlift.node.log.StreamLog;
+import io.streamlift.node.replica.LogReader;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.storage.SealedIds;
@@ -110,7 +111,8 @@ final class IdSearch {
         while (!suspects.isEmpty()) {
             // What lies below the floor is too old to be retried, or it would not have been freed.
             long from = Math.max(suspects.element().from(), log.floor());
-            reached = Math.min(reached, suspects.element().toExclusive());
+            // The table may still name events that another leader has cut from the log.
+            reached = Math.min(Math.min(reached, logEnd), suspects.element().toExclusive());
             if (reached <= from) {
                 suspects.remove();
                 reached = Long.MAX_VALUE;
@@ -124,7 +126,14 @@ final class IdSearch {
                 SealedIds kept = pages.holding(reached - 1);
                 if (kept == null) {
                     reading = true;
-                    shard.history.ids(replica, from, reached, Long.MIN_VALUE, () -> !isAbandoned(), this::take);
+                    shard.history.ids(
+                            replica,
+                            from,
+                            reached,
+                            Long.MIN_VALUE,
+                            LogReader.IDS_PER_PAGE,
+                            () -> !isAbandoned(),
+                            this::take);
                     return;
                 }
                 search(kept);

@@ -182,6 +182,15 @@ public final class RecentIds implements RowRole {
         return anyLasts ? count : 0;
     }
 
+    /** Whether appends would notice if these had to be read from the log. */
+    public boolean areMany() {
+        long events = 0;
+        for (IdGeneration generation = current; generation != null; generation = generation.previous) {
+            events += generation.span();
+        }
+        return events >= budget.manyIds();
+    }
+
     public long sizeBytes() {
         return previousBytes + (current == null ? 0 : current.sizeBytes()) + (bulk == null ? 0 : bulk.sizeBytes());
     }

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where a leader's log already holds an append's ids. It loads the recent ids once, and searches the log wherever they point. */
-public final class RetryDetector {
+public final class RetryDetector implements IdGatherer.Listener {
     /** The disk is being searched. */
     public static final long PENDING = Long.MIN_VALUE;
 
@@ -29,19 +29,41 @@ public final class RetryDetector {
     private final DedupContext shard;
     private final Replica replica;
     private final Runnable progressed;
+    private final Consumer<String> loadFailed;
+
+    /** The table once it is in step with the log. Until then, or again, the gatherer has it. */
     private @Nullable RecentIds ids;
-    private @Nullable EarlyIds early;
-    private @Nullable IdLoader loader;
+
+    private @Nullable IdGatherer gatherer;
+
+    /** How far the log was committed when the table was last known to be in step with it. */
+    private long committed;
+
+    private boolean gatheredEarly;
     private @Nullable IdSearch search;
     private @Nullable IdPages pages;
 
-    /** {@code progressed} runs when a load or a search has ended. */
-    public RetryDetector(DedupContext shard, Replica replica, @Nullable RecentIds ids, Runnable progressed) {
+    /**
+     * Goes on with whatever the replica's present role has gathered.
+     *
+     * @param progressed runs when a load or a search has ended
+     * @param loadFailed is given the reason
+     */
+    public RetryDetector(
+            DedupContext shard,
+            Replica replica,
+            @Nullable RecentIds ids,
+            Runnable progressed,
+            Consumer<String> loadFailed) {
         this.shard = shard;
         this.replica = replica;
         this.ids = ids;
         this.progressed = progressed;
-        this.early = replica.role() instanceof EarlyIds some ? some : null;
+        this.loadFailed = loadFailed;
+        committed = replica.log().committed().position();
+        IdGatherer taken = replica.role() instanceof EarlyIds early ? early.take() : null;
+        gatherer = taken == null ? null : taken.passTo(this);
+        gatheredEarly = taken != null;
     }
 
     /** Null if they have yet to be gathered. */
@@ -49,45 +71,76 @@ public final class RetryDetector {
         return ids;
     }
 
-    /** Gathers the recent ids. Returns null if some must first be read from storage. */
-    public @Nullable RecentIds load(Consumer<String> failed) {
-        if (loader != null) {
-            return null;
+    /** Must be called whenever the term gets anywhere. What has been gathered is made use of, even if no append waits. */
+    public void led() {
+        committed = replica.log().committed().position();
+        if (gatherer != null && !gatherer.isLoading()) {
+            var _ = load();
         }
-        IdLoader earlier = early == null ? null : early.take();
-        shard.stats.add(Stat.IDS_LOADED_EARLY, earlier == null ? 0 : 1);
-        IdLoader begun = new IdLoader(shard, replica, replica.log().last().position(), earlier);
-        early = null;
-        if (begun.isComplete()) {
-            ids = begun.ids();
-            return ids;
-        }
-        shard.stats.count(Stat.IDS_LOADED);
-        loader = begun;
-        begun.start(
-                () -> {
-                    loader = null;
-                    ids = begun.ids();
-                    progressed.run();
-                },
-                reason -> {
-                    forget();
-                    shard.cache.account(replica);
-                    failed.accept(reason);
-                });
-        return null;
     }
 
-    /** Begins to gather them before the log is sure to stay as it is. Ids that were gathered early are too dear to risk. */
-    public void loadAhead(Consumer<String> failed) {
-        if (ids == null && early == null) {
-            var _ = load(failed);
+    /** Gathers the recent ids for a leader that has won its ballot. Returns null if some must first be read from storage. */
+    public @Nullable RecentIds load() {
+        IdGatherer done = ids == null ? gather(replica.log().last().position()) : null;
+        if (done != null) {
+            ids = done.ids();
+            gatherer = null;
+            shard.stats.add(Stat.IDS_LOADED_EARLY, gatheredEarly ? 1 : 0);
+            gatheredEarly = false;
         }
+        return ids;
+    }
+
+    /** Begins to gather them before the log is sure to stay as it is. */
+    public void loadAhead() {
+        if (ids == null) {
+            var _ = gather(replica.log().committed().position());
+        }
+    }
+
+    /** Returns the gatherer if it has all the ids up to there. */
+    private @Nullable IdGatherer gather(long end) {
+        if (gatherer != null && !gatherer.holdsForReplica()) {
+            forget();
+        }
+        IdGatherer current = gatherer == null ? new IdGatherer(shard, replica, this) : gatherer;
+        gatherer = current;
+        boolean wasLoading = current.isLoading();
+        boolean complete = current.gather(end, true);
+        shard.stats.add(Stat.IDS_LOADED, complete || wasLoading ? 0 : 1);
+        return complete ? current : null;
+    }
+
+    @Override
+    public void loaded() {
+        progressed.run();
+    }
+
+    @Override
+    public void failed(String reason) {
+        forget();
+        shard.cache.account(replica);
+        loadFailed.accept(reason);
     }
 
     /** Loading may take longer than an append waits, and must go on for the sake of its retry. */
     public boolean isLoading() {
-        return loader != null;
+        return gatherer != null && gatherer.isLoading();
+    }
+
+    /** Whether the stream has so many recent ids that appends would notice a new leader reading them. */
+    public boolean hasMany() {
+        return ids != null ? ids.areMany() : gatherer != null && gatherer.hasMany();
+    }
+
+    /** Whether it is reading many, and may be far from the end. */
+    public boolean isLoadingMany() {
+        return gatherer != null && gatherer.isLoading() && gatherer.hasMany() && !gatherer.isNearlyComplete();
+    }
+
+    /** Whether it has all but a few. */
+    public boolean isNearlyComplete() {
+        return ids != null || (gatherer != null && gatherer.isNearlyComplete());
     }
 
     /** Whether {@link #find} would say {@link RecentIds#ABSENT} at once. */
@@ -175,26 +228,43 @@ public final class RetryDetector {
 
     public void forget() {
         ids = null;
+        gatheredEarly = false;
         endSearch();
         pages = null;
-        if (loader != null) {
-            loader.cancel();
-            loader = null;
+        if (gatherer != null) {
+            gatherer.cancel();
+            gatherer = null;
         }
     }
 
-    /** For a leader that ends: the ids that were gathered before it began, if no append has needed them yet. */
-    public @Nullable EarlyIds takeUnusedEarlyIds() {
-        EarlyIds unused = early;
-        early = null;
-        return unused;
+    /** The log's uncommitted end may have been replaced. A table that is dear to read again is kept, for the ids before that. */
+    public void loseStep() {
+        endSearch();
+        pages = null;
+        if (ids != null && ids.areMany()) {
+            gatherer = new IdGatherer(shard, replica, ids, committed, this);
+        }
+        ids = null;
+    }
+
+    /** For a leader that ends: the role that goes on with its table or its load, if that is worth it. */
+    public @Nullable EarlyIds stepDown() {
+        loseStep();
+        IdGatherer kept = gatherer;
+        if (kept == null
+                || !(kept.hasMany() || (kept.isLoading() && !kept.isNearlyComplete()))
+                || !kept.holdsForReplica()
+                || !replica.record().quorum().contains(shard.self())) {
+            forget();
+            return null;
+        }
+        gatherer = null;
+        return EarlyIds.continuing(shard, replica, kept);
     }
 
     public long sizeBytes() {
-        RecentIds held = loader == null ? ids : loader.ids();
-        return (held == null ? 0 : held.sizeBytes())
-                + (early == null ? 0 : early.idBytes())
-                + (pages == null ? 0 : pages.sizeBytes());
+        RecentIds held = gatherer == null ? ids : gatherer.ids();
+        return (held == null ? 0 : held.sizeBytes()) + (pages == null ? 0 : pages.sizeBytes());
     }
 
     private void endSearch() {

@@ -8,6 +8,7 @@ package io.streamlift.node.host;
  * @param cacheBytes the part of the memory beyond which idle replicas are evicted; only the simulator chooses it
  * @param wipeWithinMillis the time in which erased and deleted events leave its files
  * @param idPrintBits the most bits of an event id's fingerprint; only the simulator chooses it, so that they collide
+ * @param manyIds from how many recent ids on a handover takes two steps; only the simulator chooses it, so that its short streams do
  */
 public record NodeSettings(
         String name,
@@ -18,8 +19,12 @@ public record NodeSettings(
         boolean replacesLostDisk,
         long cacheBytes,
         long wipeWithinMillis,
-        int idPrintBits) {
+        int idPrintBits,
+        int manyIds) {
     public static final long DEFAULT_WIPE_WITHIN_MILLIS = 30 * 86_400_000L;
+
+    /** Reading so many ids from the log takes one or two reads of the disk, and a few milliseconds. */
+    public static final int DEFAULT_MANY_IDS = 16 << 10;
 
     public NodeSettings(
             String name, String zone, String address, String http, long memoryBytes, boolean replacesLostDisk) {
@@ -32,21 +37,40 @@ public record NodeSettings(
                 replacesLostDisk,
                 memoryBytes / 2,
                 DEFAULT_WIPE_WITHIN_MILLIS,
-                Long.SIZE);
+                Long.SIZE,
+                DEFAULT_MANY_IDS);
     }
 
     public NodeSettings withCacheBytes(long bytes) {
         return new NodeSettings(
-                name, zone, address, http, memoryBytes, replacesLostDisk, bytes, wipeWithinMillis, idPrintBits);
+                name,
+                zone,
+                address,
+                http,
+                memoryBytes,
+                replacesLostDisk,
+                bytes,
+                wipeWithinMillis,
+                idPrintBits,
+                manyIds);
     }
 
     public NodeSettings withWipeWithin(long millis) {
         return new NodeSettings(
-                name, zone, address, http, memoryBytes, replacesLostDisk, cacheBytes, millis, idPrintBits);
+                name, zone, address, http, memoryBytes, replacesLostDisk, cacheBytes, millis, idPrintBits, manyIds);
     }
 
-    public NodeSettings withIdPrintBits(int bits) {
+    public NodeSettings withIds(int printBits, int many) {
         return new NodeSettings(
-                name, zone, address, http, memoryBytes, replacesLostDisk, cacheBytes, wipeWithinMillis, bits);
+                name,
+                zone,
+                address,
+                http,
+                memoryBytes,
+                replacesLostDisk,
+                cacheBytes,
+                wipeWithinMillis,
+                printBits,
+                many);
     }
 }

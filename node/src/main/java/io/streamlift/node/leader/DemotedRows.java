@@ -63,7 +63,7 @@ final class DemotedRows {
         Leader leader = replica == null ? null : leaders.current(replica);
         room--;
         if (leader != null) {
-            int successor = Successors.fitter(shard, leader.record(), leader::mayHandOverTo);
+            int successor = leaders.handovers.fitterThan(leader);
             if (successor != NodeList.NOBODY) {
                 room -= leader.tailCount();
                 shard.stats.count(Stat.HANDOVERS_FOR_JITTER);

@@ -9,10 +9,11 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
- * The reasons for which a shard's leaders give their streams to other members. {@link Successors} chooses to which. A
- * method that returns true has ended its leader.
+ * The reasons for which a shard's leaders give their streams to other members. {@link Successors} chooses to which, and
+ * {@link Heirs} says when. A method that returns true has ended its leader.
  */
 public final class Handovers {
     private static final int SLOW_HANDOVERS_PER_TICK = 100;
@@ -20,15 +21,22 @@ public final class Handovers {
     /** An heir that has not stood for election by then has missed the handover, or declined it. */
     private static final long HEIR_MILLIS = 300;
 
+    /** A node that is told to stop gives its heirs this long to get ready. */
+    private static final long STOP_MILLIS = 3_000;
+
+    private static final long STOP_POLL_MILLIS = 20;
+
     private record Heir(int node, Ballot after, long untilMillis) {}
 
     final TailPace tailPace;
+    final Heirs heirs;
 
     private final LeaderContext shard;
-    private final Map<StreamName, Heir> heirs = new HashMap<>();
+    private final Map<StreamName, Heir> awaited = new HashMap<>();
     private int slowHandoversLeft;
 
-    Handovers(LeaderContext shard) {
+    Handovers(LeaderContext shard, Heirs heirs) {
+        this.heirs = heirs;
         this.shard = shard;
         tailPace = new TailPace(shard);
     }
@@ -36,14 +44,44 @@ public final class Handovers {
     void tick() {
         tailPace.tick();
         slowHandoversLeft = SLOW_HANDOVERS_PER_TICK;
-        heirs.values().removeIf(heir -> heir.untilMillis() <= shard.nowMillis());
+        awaited.values().removeIf(heir -> heir.untilMillis() <= shard.nowMillis());
     }
 
     /** A slow, lossy or demoted node gives each stream that is asked for to a fit member, as fast as those can be expected to take them. */
     public void ifSlow(Leader leader) {
         if (isShedding()) {
-            asSlow(leader, Successors.fitter(shard, leader.record(), leader::mayHandOverTo));
+            asSlow(leader, fitterThan(leader));
         }
+    }
+
+    int fitterThan(Leader leader) {
+        return Successors.fitter(
+                shard, leader.record(), member -> leader.mayHandOverTo(member) && isReady(leader, member));
+    }
+
+    /** For a new leader that has many ids yet to read, as after a restart. A member that has them can serve the appends at once. */
+    boolean ifOthersHaveIds(Leader leader) {
+        boolean handedOver = leader.retries().isLoadingMany()
+                && toAny(
+                        leader,
+                        leader.record()
+                                .quorum()
+                                .first(member -> leader.mayHandOverInMoveTo(member)
+                                        && !shard.peers.health.isSlow(member)
+                                        && !shard.peers.health.isFull(member)
+                                        && heirs.hasAnswered(leader, member)));
+        shard.stats.add(Stat.HANDOVERS_FOR_IDS, handedOver ? 1 : 0);
+        return handedOver;
+    }
+
+    /** Whether a move that is due to go joint may do so. If it leaves this node out, its promotion cannot wait for the heir. */
+    boolean mayEndMove(Leader leader, LeaderTerm term) {
+        NodeList next = leader.record().next();
+        int heir = next.get(0);
+        return heir == shard.self()
+                || !term.members().isSynced(heir)
+                || isReady(leader, heir)
+                || next.contains(shard.self());
     }
 
     boolean asSlow(Leader leader, int successor) {
@@ -61,7 +99,7 @@ public final class Handovers {
     }
 
     void handedOverLongStream(Replica replica, int successor) {
-        heirs.put(replica.stream(), new Heir(successor, replica.state().promised(), shard.nowMillis() + HEIR_MILLIS));
+        awaited.put(replica.stream(), new Heir(successor, replica.state().promised(), shard.nowMillis() + HEIR_MILLIS));
     }
 
     /**
@@ -69,24 +107,48 @@ public final class Handovers {
      * that were on their way must follow it there, or they would have this node stand against it.
      */
     public int awaitedHeir(Replica replica) {
-        Heir heir = heirs.isEmpty() ? null : heirs.get(replica.stream());
+        Heir heir = awaited.isEmpty() ? null : awaited.get(replica.stream());
         return heir != null && heir.after().equals(replica.state().promised()) && shard.peers.isAlive(heir.node())
                 ? heir.node()
                 : NodeList.NOBODY;
     }
 
+    /** Runs the task once every stream has an heir that is ready or none at all, or when the node has waited long enough. */
+    public void prepareToStop(Runnable ready) {
+        prepareToStop(ready, shard.nowMillis() + STOP_MILLIS);
+    }
+
+    private void prepareToStop(Runnable ready, long untilMillis) {
+        boolean waits = false;
+        for (Replica replica : shard.cache.all()) {
+            Leader leader = Leaders.of(replica);
+            waits |= leader != null
+                    && successorAtStop(leader, member -> isReady(leader, member)) == NodeList.NOBODY
+                    && successorAtStop(leader, _ -> true) != NodeList.NOBODY;
+        }
+        if (waits && shard.nowMillis() < untilMillis) {
+            shard.host.schedule(STOP_POLL_MILLIS, () -> prepareToStop(ready, untilMillis));
+        } else {
+            ready.run();
+        }
+    }
+
     /** Gives the stream up before the node stops. */
     public void beforeStop(Leader leader) {
-        LeaderTerm term = leader.term();
-        boolean handedOver = term != null
-                && (leader.onAgenda.isListed() || leader.hasTails())
-                && toAny(leader, leader.record().quorum().first(term.members()::canSucceed));
-        if (!handedOver) {
+        if (!toAny(leader, successorAtStop(leader, member -> isReady(leader, member)))
+                && !toAny(leader, successorAtStop(leader, _ -> true))) {
             leader.resign(NodeList.NOBODY);
         }
     }
 
-    /** For a leader whose disk is full. */
+    private static int successorAtStop(Leader leader, IntPredicate ready) {
+        LeaderTerm term = leader.term();
+        return term != null && (leader.onAgenda.isListed() || leader.hasTails())
+                ? leader.record().quorum().first(member -> term.members().canSucceed(member) && ready.test(member))
+                : NodeList.NOBODY;
+    }
+
+    /** For a leader whose disk is full. It takes no appends, so they would gain nothing if it waited for its heir. */
     boolean toMemberWithRoom(Leader leader) {
         return toAny(leader, Successors.withRoom(shard, leader.record(), leader::mayHandOverInMoveTo));
     }
@@ -96,7 +158,12 @@ public final class Handovers {
         LeaderTerm term = leader.term();
         return leader.move() != null
                 && term != null
-                && toAny(leader, Successors.nearRegistry(shard, leader.record(), term.members()::canSucceed));
+                && toAny(
+                        leader,
+                        Successors.nearRegistry(
+                                shard,
+                                leader.record(),
+                                member -> term.members().canSucceed(member) && isReady(leader, member)));
     }
 
     /** A member plans only moves whose nodes it reaches. So it can lead one that a cut link would make this node give up. */
@@ -104,7 +171,12 @@ public final class Handovers {
         return leader.planner != NodeList.NOBODY
                 && !leader.record().next().all(shard.peers::isAlive)
                 && leader.mayHandOverInMoveTo(leader.planner)
+                && isReady(leader, leader.planner)
                 && toAny(leader, leader.planner);
+    }
+
+    private boolean isReady(Leader leader, int member) {
+        return heirs.isReady(leader, member, Heirs.Need.PRESSING);
     }
 
     static boolean toAny(Leader leader, int successor) {

@@ -23,6 +23,7 @@ public final class Leaders {
     private final TickQueue tickQueue = new TickQueue();
     private final List<Leader> toReview = new ArrayList<>();
     public final RowLeaders rows;
+    public final Heirs heirs;
     public final Handovers handovers;
     public final PreVoteResponder preVotes;
     private final DemotedRows demotedRows;
@@ -32,7 +33,8 @@ public final class Leaders {
     public Leaders(LeaderContext shard) {
         this.shard = shard;
         rows = new RowLeaders(shard, this);
-        handovers = new Handovers(shard);
+        heirs = new Heirs(shard);
+        handovers = new Handovers(shard, heirs);
         preVotes = new PreVoteResponder(shard, this);
         demotedRows = new DemotedRows(shard, this);
         node = new ShardNode(shard.replication);
@@ -103,7 +105,10 @@ public final class Leaders {
         int likely = leaderForClients(replica);
         int member = Successors.ofBackloggedNode(shard, record, node -> node == likely);
         Leader leader = member == NodeList.NOBODY ? null : current(replica);
-        return leader == null || handovers.asSlow(leader, member) ? member : NodeList.NOBODY;
+        return leader == null
+                        || (heirs.isReady(leader, member, Heirs.Need.PRESSING) && handovers.asSlow(leader, member))
+                ? member
+                : NodeList.NOBODY;
     }
 
     /** Sets out to lead, asking the quorum first, and serves the call if there is one. */
@@ -113,6 +118,13 @@ public final class Leaders {
                 && Successors.areNeededForRoom(shard, replica.record())) {
             // A full member would win the election only to pass the stream on.
             call.redirect(replica.record(), Successors.withRoom(shard, replica.record(), _ -> true));
+            return;
+        }
+        int incumbent = heirs.leaderUntilReady(replica);
+        if (incumbent != NodeList.NOBODY) {
+            if (call != null) {
+                call.redirect(replica.record(), incumbent);
+            }
             return;
         }
         if (canReachMajority(replica.record())) {
@@ -197,6 +209,7 @@ public final class Leaders {
     }
 
     public void tick() {
+        heirs.tick();
         handovers.tick();
         demotedRows.tick();
         preVotes.tick();

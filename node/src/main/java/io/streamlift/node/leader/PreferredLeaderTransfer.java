@@ -3,7 +3,7 @@ package io.streamlift.node.leader;
 import io.streamlift.node.pacing.RateLimits;
 import io.streamlift.protocol.cluster.NodeList;
 
-/** Returns a stream to its preferred leader, where clients look first, once that is fit. */
+/** Returns a stream to its preferred leader, where clients look first, once that is fit and has the recent ids. */
 final class PreferredLeaderTransfer {
     private final LeaderContext shard;
     private final Handovers handovers;
@@ -50,7 +50,8 @@ final class PreferredLeaderTransfer {
     }
 
     private boolean isPreferredReady() {
-        return Successors.isPreferredReady(shard, leader.record());
+        return Successors.isPreferredReady(shard, leader.record())
+                && handovers.heirs.isReady(leader, preferred(), Heirs.Need.OPTIONAL);
     }
 
     private int preferred() {

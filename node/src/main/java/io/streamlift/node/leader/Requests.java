@@ -34,6 +34,9 @@ final class Requests {
     void add(Call call, @Nullable LeaderTerm term) {
         if (call.request() instanceof Request.Append) {
             appends.add(call);
+            if (term == null) {
+                appends.setAsideCrowd();
+            }
         } else {
             reads.add(call, term);
         }
@@ -132,7 +135,7 @@ final class Requests {
     }
 
     private boolean hasWorkUnderWay() {
-        return appends.isLoadingIds() || (retentionHandler != null && !retentionHandler.isIdle());
+        return appends.retries.isLoading() || (retentionHandler != null && !retentionHandler.isIdle());
     }
 
     long sizeBytes() {

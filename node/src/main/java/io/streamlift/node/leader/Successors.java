@@ -4,13 +4,14 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import java.util.function.IntPredicate;
 
-/** Chooses the member that a leader should give its stream to. Each choice is {@link NodeList#NOBODY} if there is none. */
+/** Chooses the member that a leader should give its stream to. Each choice is {@link NodeList#NOBODY} if there is none.
+ * {@code canSucceed} is tested last, since it may ask the member to get ready. */
 final class Successors {
     private Successors() {}
 
     /** For a node that is slow or loses packets: a member that would serve the stream better. */
     static int fitter(LeaderContext shard, StreamRecord record, IntPredicate canSucceed) {
-        return record.quorum().first(node -> canSucceed.test(node) && isReadyToRelieve(shard, node));
+        return record.quorum().first(node -> isReadyToRelieve(shard, node) && canSucceed.test(node));
     }
 
     /** For a slow node that refuses requests. Even a busy member serves better, if a majority is no slower than that. */
@@ -39,7 +40,10 @@ final class Successors {
     /** Only the registry can end a move, so one whose leader cannot reach it goes to a member that can. */
     static int nearRegistry(LeaderContext shard, StreamRecord record, IntPredicate canSucceed) {
         return shard.registryClient.isLongOutOfTouch()
-                ? record.quorum().first(node -> canSucceed.test(node) && shard.peers.health.reachesRegistry(node))
+                ? record.quorum()
+                        .first(node -> node != shard.self()
+                                && shard.peers.health.reachesRegistry(node)
+                                && canSucceed.test(node))
                 : NodeList.NOBODY;
     }
 

@@ -1,5 +1,6 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.host.NodeSettings;
 import io.streamlift.node.memory.Claim;
 import io.streamlift.node.memory.CoreMemory;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,13 +22,15 @@ public final class IdBudget {
     private final long limitBytes;
     private final long verbatimBytes;
     private final int printBits;
+    private final int manyIds;
     private final AtomicLong usedBytes = new AtomicLong();
 
     public IdBudget(CoreMemory memory, long nodeMemoryBytes) {
-        this(memory, nodeMemoryBytes, Long.SIZE);
+        this(memory, nodeMemoryBytes, Long.SIZE, NodeSettings.DEFAULT_MANY_IDS);
     }
 
-    public IdBudget(CoreMemory memory, long nodeMemoryBytes, int printBits) {
+    public IdBudget(CoreMemory memory, long nodeMemoryBytes, int printBits, int manyIds) {
+        this.manyIds = manyIds;
         this.printBits = printBits;
         this.memory = memory;
         limitBytes = Math.max(MIN_LIMIT_BYTES, nodeMemoryBytes / 2);
@@ -37,6 +40,11 @@ public final class IdBudget {
     /** The most bits that the fingerprint of an id may have. */
     public int printBits() {
         return printBits;
+    }
+
+    /** From so many recent ids on, a stream's heir gathers them before it takes over, and its last leader keeps them. */
+    public int manyIds() {
+        return manyIds;
     }
 
     /** Whether a stream whose ids take this much may have another append. Others cannot take the first half of the budget. */

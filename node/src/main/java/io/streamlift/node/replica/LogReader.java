@@ -37,7 +37,7 @@ public final class LogReader {
     public static final int PIECE_BYTES = 128 << 10;
 
     /** Few enough that entering them in a table does not hold up the loop. */
-    private static final int IDS_PER_PAGE = 16 << 10;
+    public static final int IDS_PER_PAGE = 16 << 10;
 
     /** Twice what those take, since a page ends only with a chunk. */
     private static final int ID_PAGE_BYTES = 512 << 10;
@@ -151,6 +151,7 @@ public final class LogReader {
     /**
      * Reads a page of the sealed ids between two positions, as {@link ShardStorage#readIds} does.
      *
+     * @param maxIds at most {@link #IDS_PER_PAGE}
      * @param stillWanted as for {@link #events}
      */
     public void ids(
@@ -158,6 +159,7 @@ public final class LogReader {
             long from,
             long end,
             long sinceMillis,
+            int maxIds,
             BooleanSupplier stillWanted,
             Consumer<List<SealedIds>> done) {
         // One position takes one chunk, which is about a piece at most. A failover reads thousands of short logs.
@@ -166,11 +168,10 @@ public final class LogReader {
                 LONE_ID_BYTES * replica.log().last().position());
         Runnable read = () -> {
             forIds.reserve(bytes);
-            storage.readIds(
-                    replica.stream(), Math.max(from, replica.log().floor()), end, sinceMillis, IDS_PER_PAGE, page -> {
-                        forIds.settle(bytes, 0);
-                        done.accept(page);
-                    });
+            storage.readIds(replica.stream(), Math.max(from, replica.log().floor()), end, sinceMillis, maxIds, page -> {
+                forIds.settle(bytes, 0);
+                done.accept(page);
+            });
         };
         if (forIds.hasRoom()) {
             read.run();

@@ -80,8 +80,8 @@ class RecentIdsTest {
     void noIdIsMissedHoweverManyFingerprintsCollide() {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
-            var some =
-                    new RecentIds(new IdBudget(AmpleMemory.ofNode(), 256 << 20, 1 + seed % 20), 0, random.nextLong());
+            var some = new RecentIds(
+                    new IdBudget(AmpleMemory.ofNode(), 256 << 20, 1 + seed % 20, 1), 0, random.nextLong());
             Map<Long, Long> idsByPosition = new HashMap<>();
             long position = 1L << 40;
             for (int left = random.nextInt(8_000); left > 0; left--) {

@@ -66,7 +66,7 @@ final class Life implements Node.Listener {
                         machine.hardware.memoryBytes(),
                         machine.replacesLostDisk)
                 .withWipeWithin(machine.wipeWithinMillis)
-                .withIdPrintBits(machine.cluster.idPrintBits());
+                .withIds(machine.cluster.idPrintBits(), machine.cluster.manyIds());
         storage = machine.disk().open(process, machine.clock, this::escaped);
         this.node = new Node(
                 machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,

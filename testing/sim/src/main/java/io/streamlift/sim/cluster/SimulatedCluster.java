@@ -2,6 +2,7 @@ package io.streamlift.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.node.host.NodeSettings;
 import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.PeerMessage;
 import io.streamlift.node.peer.StreamMessage;
@@ -66,6 +67,7 @@ public final class SimulatedCluster {
     private boolean cachesAreFull;
     private boolean checksRetentions = true;
     private int idPrintBits = Long.SIZE;
+    private int manyIds = NodeSettings.DEFAULT_MANY_IDS;
     private boolean relaysRegistryTraffic;
 
     private BiConsumer<Integer, Integer> frameListener = (_, _) -> {};
@@ -133,6 +135,11 @@ public final class SimulatedCluster {
         idPrintBits = bits;
     }
 
+    /** Nodes that start from now on treat a stream with so many recent ids as they would a hot one, when its leader changes. */
+    public void countAsManyIds(int ids) {
+        manyIds = ids;
+    }
+
     /** For a scenario whose changes of retention no history sees, and that checks them itself. */
     void trustRetentions() {
         checksRetentions = false;
@@ -144,6 +151,10 @@ public final class SimulatedCluster {
 
     int idPrintBits() {
         return idPrintBits;
+    }
+
+    int manyIds() {
+        return manyIds;
     }
 
     boolean cachesAreFull() {

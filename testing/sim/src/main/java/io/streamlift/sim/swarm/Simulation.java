@@ -70,6 +70,9 @@ public final class Simulation {
         if (seed % 2 == 0) {
             cluster.relayRegistryTraffic();
         }
+        if (seed % 3 == 1) {
+            cluster.countAsManyIds(2 << (seed % 7));
+        }
         if (seed % 5 == 3) {
             cluster.shortenIdPrints(4 + (int) (seed % 7));
         }
