@@ -54,9 +54,16 @@ public final class Handovers {
         }
     }
 
+    /** Clients that avoid this node ask the first of the fit members, so the others are asked only if that one takes its time. */
     int fitterThan(Leader leader) {
-        return Successors.fitter(
-                shard, leader.record(), member -> leader.mayHandOverTo(member) && isReady(leader, member));
+        int first = Successors.fitter(shard, leader.record(), leader::mayHandOverTo);
+        if (first == NodeList.NOBODY || isReady(leader, first)) {
+            return first;
+        }
+        return heirs.isTakingLong(leader, first)
+                ? Successors.fitter(
+                        shard, leader.record(), member -> leader.mayHandOverTo(member) && isReady(leader, member))
+                : NodeList.NOBODY;
     }
 
     /** For a new leader that has many ids yet to read, as after a restart. A member that has them can serve the appends at once. */

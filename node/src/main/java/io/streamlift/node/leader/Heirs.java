@@ -22,6 +22,9 @@ import java.util.Map;
 public final class Heirs {
     private static final long ASK_MILLIS = 100;
 
+    /** A member that has the ids answers within this. */
+    private static final long PROMPT_MILLIS = 300;
+
     /** An answer holds for this long, and a question that nobody repeats is forgotten as soon. The heir keeps its ids for longer. */
     private static final long MEMORY_MILLIS = 5_000;
 
@@ -79,6 +82,11 @@ public final class Heirs {
             shard.send(heir, leader.replica, new StreamMessage.PrepareToLead());
         }
         return now < question.readyUntilMillis && shard.peers.isInBoot(heir, question.boot);
+    }
+
+    /** Whether a member that is needed, and not yet ready, evidently did not have the ids at hand. */
+    boolean isTakingLong(Leader leader, int heir) {
+        return shard.nowMillis() - PROMPT_MILLIS >= questionOf(leader, heir).pressingSinceMillis;
     }
 
     private boolean isOverdue(Leader leader, int heir, Need need) {
