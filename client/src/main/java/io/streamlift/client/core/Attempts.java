@@ -1,11 +1,13 @@
 package io.streamlift.client.core;
 
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts that one connection has carried and that have had no answer, by their ids. */
@@ -61,6 +63,14 @@ final class Attempts {
     @Nullable
     Call remove(Long id) {
         return sent.remove(id);
+    }
+
+    /** The streams of the appends that were sent before that time. */
+    Stream<StreamName> streamsWaitingSince(long millis) {
+        return sent.values().stream()
+                .takeWhile(call -> call.sentMillis < millis)
+                .flatMap(call -> call instanceof AppendCall append ? Stream.of(append.stream) : Stream.empty())
+                .distinct();
     }
 
     /** Takes out the matching calls, whose attempts may yet take effect. */

@@ -21,6 +21,7 @@ final class Links {
 
     final Incidents incidents = new Incidents();
     final StandIns standIns = new StandIns(this);
+    final StrandedAppends stranded = new StrandedAppends();
 
     private final Transport transport;
     private final Dispatcher dispatcher;
@@ -263,6 +264,7 @@ final class Links {
     void tick(long nowMillis) {
         withTails = (int) all.stream().filter(Link::hasTails).count();
         List.copyOf(all).forEach(link -> link.tick(nowMillis));
+        stranded.tick();
     }
 
     void cutAll(String reason) {

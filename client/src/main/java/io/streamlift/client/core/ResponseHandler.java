@@ -49,6 +49,9 @@ final class ResponseHandler {
                 router.served(streamCall, link.node, response);
                 rations.succeeded(streamCall);
             }
+            if (call instanceof AppendCall append) {
+                links.stranded.stored(append.stream, link.node);
+            }
             call.answered(response, link, dispatcher);
         }
     }

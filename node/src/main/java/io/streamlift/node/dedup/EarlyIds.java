@@ -123,7 +123,7 @@ public final class EarlyIds implements Role, IdGatherer.Listener {
             return Readiness.UNABLE;
         }
         gatheredMillis = shard.nowMillis();
-        if (gatherer == null || !gatherer.isNearlyComplete()) {
+        if (gatherer == null || gatherer.lag() > 0) {
             gather(hurry);
         }
         return gatherer != null && gatherer.isNearlyComplete() ? Readiness.READY : Readiness.GATHERING;

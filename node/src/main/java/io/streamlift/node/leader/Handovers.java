@@ -81,14 +81,23 @@ public final class Handovers {
         return handedOver;
     }
 
-    /** Whether a move that is due to go joint may do so. If it leaves this node out, its promotion cannot wait for the heir. */
+    /**
+     * Whether a move that is due to go joint may do so. If it leaves this node out, its promotion cannot wait for the heir. Nor should
+     * that of a node which is only waiting for members to give the stream to.
+     */
     boolean mayEndMove(Leader leader, LeaderTerm term) {
-        NodeList next = leader.record().next();
-        int heir = next.get(0);
-        return heir == shard.self()
+        StreamRecord record = leader.record();
+        int heir = record.next().get(0);
+        boolean leaves = !record.next().contains(shard.self());
+        if (!leaves && isShedding() && record.factor() == 1) {
+            heir = record.next().first(node -> node != shard.self() && Successors.isReadyToLead(shard, node));
+            leaves = true;
+        }
+        return heir == NodeList.NOBODY
+                || heir == shard.self()
                 || !term.members().isSynced(heir)
                 || isReady(leader, heir)
-                || next.contains(shard.self());
+                || !leaves;
     }
 
     boolean asSlow(Leader leader, int successor) {

@@ -123,7 +123,7 @@ public final class Heirs {
         }
         Leader candidate = Leaders.of(replica);
         if (candidate == null
-                ? EarlyIds.prepare(shard.dedup, replica, shard.peers.health.isSlow(leader)) == Readiness.READY
+                ? prepare(replica, leader) == Readiness.READY
                 : candidate.retries().isNearlyComplete()) {
             shard.send(leader, replica, new StreamMessage.ReadyToLead());
         }
@@ -141,7 +141,11 @@ public final class Heirs {
                 && shard.peers.isInBoot(leader, last.boot())
                 && !shard.peers.health.isSilent(leader)
                 && shard.peers.health.shouldRelieve(leader, shard.self())
-                && EarlyIds.prepare(shard.dedup, replica, shard.peers.health.isSlow(leader)) == Readiness.GATHERING;
+                && prepare(replica, leader) == Readiness.GATHERING;
         return waits ? leader : NodeList.NOBODY;
+    }
+
+    private Readiness prepare(Replica replica, int leader) {
+        return EarlyIds.prepare(shard.dedup, replica, shard.peers.health.shouldRelieve(leader, shard.self()));
     }
 }

@@ -43,6 +43,7 @@ public final class SimDisk {
     private long leastSlowNanos;
     private long slowNanos;
     private long spillNanos;
+    private long readNanos;
     private boolean stalled;
     private long stalledSinceNanos;
 
@@ -67,6 +68,11 @@ public final class SimDisk {
         spillNanos = latency.toNanos();
     }
 
+    /** Makes each read that somebody waits for take this much longer, as if nothing were in the page cache. */
+    public void slowReadsTo(Duration latency) {
+        readNanos = latency.toNanos();
+    }
+
     /** Finishes no work until {@link #recover}. */
     public void stall() {
         stalledSinceNanos = stalled ? stalledSinceNanos : world.nowNanos();
@@ -88,6 +94,7 @@ public final class SimDisk {
         stalled = false;
         slowNanos = 0;
         spillNanos = 0;
+        readNanos = 0;
         while (!stalledWork.isEmpty()) {
             stalledWork.remove().run();
         }
@@ -121,7 +128,7 @@ public final class SimDisk {
     }
 
     boolean isSlow() {
-        return stalled || slowNanos > 0 || spillNanos > 0;
+        return stalled || slowNanos > 0 || spillNanos > 0 || readNanos > 0;
     }
 
     boolean isFailing() {
@@ -131,17 +138,20 @@ public final class SimDisk {
     NodeStorage open(SimProcess process, Clock clock, Consumer<Throwable> fatal) {
         SimProcess.Loop loop = process.newLoop();
         Executor any = task -> submit(loop, task);
-        Executor flusher = task -> {
-            if (spillNanos == 0) {
-                any.execute(task);
-            } else {
-                world.afterNanos(spillNanos, () -> any.execute(task));
-            }
-        };
+        Executor flusher = task -> runAfter(spillNanos, any, task);
+        Executor reader = task -> runAfter(readNanos, any, task);
         Workers workers =
-                new Workers(any, any, any, any, flusher, any, any, any, any, any, loop::schedule, WritePacer.NONE);
+                new Workers(any, any, any, any, flusher, any, any, reader, any, any, loop::schedule, WritePacer.NONE);
         InstantSource time = () -> Instant.ofEpochMilli(clock.wallMillis());
         return contents.open(hardware.engine(), workers, time, dice::anyLong, fatal);
+    }
+
+    private void runAfter(long nanos, Executor worker, Runnable task) {
+        if (nanos == 0) {
+            worker.execute(task);
+        } else {
+            world.afterNanos(nanos, () -> worker.execute(task));
+        }
     }
 
     /** Leaves a disk on which no process runs with nothing to replay, so that all it has witnessed is in one file. */

@@ -59,7 +59,7 @@ class HotHandoverTest {
         storeBulk(100, 1_000, sent);
         storeBulk(50, 77, sent);
         assertThat(next.stats().get("id_bytes")).isGreaterThan(100_000);
-        assertThat(members.get(2).stats().get("id_bytes")).isZero();
+        assertThat(members.get(2).stats().get("id_bytes")).isGreaterThan(100_000);
 
         preferred.kill();
         storeBulk(20, 77, sent);
