@@ -77,6 +77,13 @@ class HotHandoverTest {
     }
 
     @Test
+    void itFailsOverAsFastToAMemberThatIsNotNextInLine() {
+        long toNextInLine = new HotHandoverTest().millisToFailOverTo(1);
+
+        assertThat(millisToFailOverTo(2)).as("milliseconds").isLessThan(toNextInLine + 50);
+    }
+
+    @Test
     void theNextInLineGivesTheIdsUpOnceTheStreamIsQuiet() {
         SimNode next = growToThree().get(1);
         storeBulk(100, 1_000, new ArrayList<>());
@@ -138,6 +145,22 @@ class HotHandoverTest {
         cluster.runFor(ofSeconds(2));
         assertThat(stream.inspectOn(next.name()).leading()).isTrue();
         cluster.healAndVerify();
+    }
+
+    private long millisToFailOverTo(int place) {
+        List<SimNode> members = growToThree();
+        storeBulk(100, 1_000, new ArrayList<>());
+        storeBulk(50, 77, new ArrayList<>());
+        SimNode heir = members.get(place);
+        heir.disk().slowTo(ofMillis(10), ofMillis(10));
+        members.get(0).kill();
+        cluster.runFor(ofMillis(100));
+        var append = heir.door().append(stream, stream.prepare(Request.ANY_POSITION, "next"), true);
+        long millis = 0;
+        for (; !append.isDone(); millis++) {
+            cluster.runFor(ofMillis(1));
+        }
+        return millis;
     }
 
     /** For 45 s. */

@@ -1,17 +1,14 @@
 package io.streamlift.sim.scenario;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.streamlift.protocol.client.Request;
 import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -39,31 +36,6 @@ class SlowRequestIssues {
         for (int i = 0; i < 20; i++) {
             requireStoredWithin(ofSeconds(2), stream.append("x".repeat(8_000)));
         }
-    }
-
-    @Test
-    void aHotStreamFailsOverAsFastToAMemberThatIsNotNextInLine() {
-        long withIds = new SlowRequestIssues().millisToFailOverTo(1);
-
-        assertThat(millisToFailOverTo(2)).as("milliseconds").isLessThan(withIds + 50);
-    }
-
-    private long millisToFailOverTo(int place) {
-        SimNode heir = cluster.machineOf(stream.record().quorum().get(place));
-        for (int i = 0; i < 150; i++) {
-            stream.appendAndAwaitAck(
-                    Collections.nCopies(i < 100 ? 1_000 : 77, "x".repeat(200)).toArray(String[]::new));
-            cluster.runFor(ofMillis(10));
-        }
-        heir.disk().slowTo(ofMillis(10), ofMillis(10));
-        leader.kill();
-        cluster.runFor(ofMillis(100));
-        var append = heir.door().append(stream, stream.prepare(Request.ANY_POSITION, "next"), true);
-        long millis = 0;
-        for (; !append.isDone(); millis++) {
-            cluster.runFor(ofMillis(1));
-        }
-        return millis;
     }
 
     private void requireStoredWithin(Duration limit, CompletableFuture<SimClient.Outcome> append) {
