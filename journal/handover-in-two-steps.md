@@ -29,7 +29,7 @@ Every follower of a hot stream now keeps the ids, and not only the next in line.
 
 A million ids are 17 MB to read, and a sort of a million longs, so the limit is about 30 ms of one core. Entering them one by one took 300 to 420 ms on a busy machine, since each page of the table is copied some twenty times as it grows. A bulk build was not written. Appends now wait for a load only where no member has the ids, as after the restart of an unreplicated stream's node.
 
-A load that nobody waits for reads 2,048 ids at a time, and not 16,384. Those held the loop for 5 ms each, sixty times in a row, in the middle of a wave.
+A load that nobody waits for reads 2,048 ids at a time, and not 16,384. Those held the loop for 5 ms each, sixty times in a row, in the middle of a wave. With such pages alone, a node that had just started on half a core needed 10 s, so they grow with the time between them.
 
 ## The window
 

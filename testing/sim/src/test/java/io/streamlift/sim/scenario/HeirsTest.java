@@ -103,7 +103,6 @@ class HeirsTest {
     @Test
     void aNodeThatIsToldToStopWaitsForItsHeir() {
         SimStream stream = fillOn("a", "b", "c");
-        cluster.nodes().forEach(node -> node.disk().slowReadsTo(READ.dividedBy(3)));
         Traffic traffic = write(stream);
 
         member(stream, 0).stop();
@@ -115,7 +114,7 @@ class HeirsTest {
     @Test
     void butNotForEver() {
         SimStream stream = fillOn("a", "b", "c");
-        cluster.nodes().forEach(node -> node.disk().slowReadsTo(ofSeconds(1)));
+        cluster.nodes().forEach(node -> node.disk().slowReadsTo(ofSeconds(2)));
         SimNode preferred = member(stream, 0);
         var _ = write(stream);
 
@@ -128,7 +127,7 @@ class HeirsTest {
     @Test
     void norDoesAMove() {
         SimStream stream = fillOn("a");
-        cluster.node("b").disk().slowReadsTo(ofSeconds(1));
+        cluster.node("b").disk().slowReadsTo(ofSeconds(15));
         var _ = write(stream);
 
         stream.moveTo("b");
