@@ -81,7 +81,7 @@ public final class ActiveStreams {
         return list.size() < MAX_STREAMS ? list : null;
     }
 
-    private static @Nullable RecentIds idsOf(@Nullable Replica replica) {
+    static @Nullable RecentIds idsOf(@Nullable Replica replica) {
         return switch (replica == null ? null : replica.role()) {
             case Leader leader -> leader.ids();
             case QuiescedLeader quiesced -> quiesced.ids();

@@ -9,7 +9,6 @@ import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntPredicate;
 
 /**
  * The reasons for which a shard's leaders give their streams to other members. {@link Successors} chooses to which, and
@@ -20,11 +19,6 @@ public final class Handovers {
 
     /** An heir that has not stood for election by then has missed the handover, or declined it. */
     private static final long HEIR_MILLIS = 300;
-
-    /** A node that is told to stop gives its heirs this long to get ready. */
-    private static final long STOP_MILLIS = 3_000;
-
-    private static final long STOP_POLL_MILLIS = 20;
 
     private record Heir(int node, Ballot after, long untilMillis) {}
 
@@ -126,41 +120,6 @@ public final class Handovers {
         Heir heir = awaited.isEmpty() ? null : awaited.get(replica.stream());
         return heir != null && heir.after().equals(replica.state().promised()) && shard.peers.isAlive(heir.node())
                 ? heir.node()
-                : NodeList.NOBODY;
-    }
-
-    /** Runs the task once every stream has an heir that is ready or none at all, or when the node has waited long enough. */
-    public void prepareToStop(Runnable ready) {
-        prepareToStop(ready, shard.nowMillis() + STOP_MILLIS);
-    }
-
-    private void prepareToStop(Runnable ready, long untilMillis) {
-        boolean waits = false;
-        for (Replica replica : shard.cache.all()) {
-            Leader leader = Leaders.of(replica);
-            waits |= leader != null
-                    && successorAtStop(leader, member -> isReady(leader, member)) == NodeList.NOBODY
-                    && successorAtStop(leader, _ -> true) != NodeList.NOBODY;
-        }
-        if (waits && shard.nowMillis() < untilMillis) {
-            shard.host.schedule(STOP_POLL_MILLIS, () -> prepareToStop(ready, untilMillis));
-        } else {
-            ready.run();
-        }
-    }
-
-    /** Gives the stream up before the node stops. */
-    public void beforeStop(Leader leader) {
-        if (!toAny(leader, successorAtStop(leader, member -> isReady(leader, member)))
-                && !toAny(leader, successorAtStop(leader, _ -> true))) {
-            leader.resign(NodeList.NOBODY);
-        }
-    }
-
-    private static int successorAtStop(Leader leader, IntPredicate ready) {
-        LeaderTerm term = leader.term();
-        return term != null && (leader.onAgenda.isListed() || leader.hasTails())
-                ? leader.record().quorum().first(member -> term.members().canSucceed(member) && ready.test(member))
                 : NodeList.NOBODY;
     }
 

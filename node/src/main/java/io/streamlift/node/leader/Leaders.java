@@ -26,6 +26,7 @@ public final class Leaders {
     public final Heirs heirs;
     public final Handovers handovers;
     public final PreVoteResponder preVotes;
+    public final Shutdown shutdown;
     private final DemotedRows demotedRows;
     final LocalNode node;
     final LeadershipCheck leadershipCheck;
@@ -36,6 +37,7 @@ public final class Leaders {
         heirs = new Heirs(shard);
         handovers = new Handovers(shard, heirs);
         preVotes = new PreVoteResponder(shard, this);
+        shutdown = new Shutdown(shard, this);
         demotedRows = new DemotedRows(shard, this);
         node = new ShardNode(shard.replication);
         leadershipCheck = new LeadershipCheck(shard);

@@ -87,7 +87,7 @@ public final class RowLeaders {
     }
 
     /** Hands every row that has calls or tails to a leader. */
-    public void unfoldAll() {
+    void unfoldAll() {
         shard.folder.unfoldTailed();
         unfold(_ -> true);
     }
