@@ -1,9 +1,7 @@
 package io.streamlift.registry.server;
 
-import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.client.NeededVersion;
 import io.streamlift.protocol.cluster.ClusterVersion;
-import io.streamlift.protocol.registry.Actor;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.ClusterStatus;
 import io.streamlift.protocol.registry.NodeRequest;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the calls that come to this member's port. Never blocks. */
 final class Service {
@@ -129,44 +126,12 @@ final class Service {
         return run.raft().isLeader() || (request instanceof NodeRequest && Registry.isQuery(request));
     }
 
-    /** Not null for a command that a member of the third release could not read in the log. */
-    private static @Nullable String whatNeedsFourthVersion(RegistryRequest request) {
-        if (request instanceof AdminRequest.Attributed) {
-            return "a change can name its caller";
-        }
-        return switch (request instanceof AdminRequest admin ? admin.unwrapped() : request) {
-            case AdminRequest.SetFactorDefault _ -> "a prefix can have a default factor";
-            case AdminRequest.ReportBackup _ -> "backups are noted";
-            case NodeRequest.AddAuditNotes _ -> "the audit trail is kept";
-            case NodeRequest.CheckedRecovery checked
-            when !checked.actor().equals(Actor.DIRECT) -> "a change can name its caller";
-            case AdminRequest.CreateToken token when token.lifetimeMillis() != 0 -> "a token can expire";
-            case AdminRequest.CreateToken token
-            when token.grants().stream().anyMatch(grant -> grant.right() == Right.OPERATE) ->
-                "a token can have the right to operate";
-            case AdminRequest.SetMaintenance _ -> "a node can be put into maintenance";
-            case AdminRequest.RestoreToken _ -> "tokens can be restored";
-            case AdminRequest.LimitToken _ -> "tokens can be limited";
-            case AdminRequest.MarkSalvage _ -> "a running restore can be marked";
-            case AdminRequest.CreateStreams(var streams)
-            when streams.stream().anyMatch(each -> each.recovery().isStandby()) -> "a cluster can be a standby";
-            default -> null;
-        };
-    }
-
-    private static RegistryReply.@Nullable Rejected refusalAt(int clusterVersion, RegistryRequest request) {
-        String needsFourth = clusterVersion < ClusterVersion.FOURTH ? whatNeedsFourthVersion(request) : null;
-        return needsFourth == null
-                ? NeededVersion.refusal(request, clusterVersion)
-                : new RegistryReply.Rejected(needsFourth + " only after 'cluster finalize'");
-    }
-
     private static CompletableFuture<RegistryReply> ask(Member.Run run, RegistryMark seen, RegistryRequest request) {
         String problem = RequestLimits.problemWith(request);
         if (problem != null) {
             return CompletableFuture.completedFuture(new RegistryReply.Rejected(problem));
         }
-        RegistryReply tooEarly = refusalAt(run.registry().clusterVersion(), request);
+        RegistryReply tooEarly = NeededVersion.refusal(request, run.registry().clusterVersion());
         if (tooEarly != null) {
             return CompletableFuture.completedFuture(tooEarly);
         }
