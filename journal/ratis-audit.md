@@ -17,6 +17,8 @@
 | Composed appends are off. | Appends keep their order. | Safe with one thread. |
 | A torn log is cut short, and a pause never closes the server. | Both would stop the member. | Safe. No start trusts its disk, and no lease depends on time. |
 | A leader gives way by falling silent. | None. | Safe. |
+| `ElectionTimeouts` replaces the timeouts that Ratis reads. | None. Its timer still makes every check. | Safe, since Raft's safety depends on no timeout. [It came later](registry-election-timeouts.md). |
+| `LogRetention` names an earlier snapshot than the latest. | None. Ratis uses that index only to purge. | Safe. [It came later](bugs/returning-member-slows-the-registry.md). |
 | `Roles` reads twice. | None. | Kept. |
 
 ## What Ratis gets wrong by itself
@@ -59,7 +61,7 @@ The last two were leads of an outside tester, a model. The two rows about open m
 No promise names this time. The election after a vouch never used the timer.
 
 Ratis's own timeouts cannot win it back. Its timer takes from the shortest timeout to twice the longest. The longest is also how long a leader may go without a majority's answers, so a lower one would give slow members more elections.
-Calling Ratis's own check more often, under its lock, would be as safe as its timer. That needs three more private members of Ratis, and we did not try it.
+Calling Ratis's own check more often, under its lock, would be as safe as its timer. That needs three more private members of Ratis, and we did not try it. [Changing what the timer is told](registry-election-timeouts.md) won most of the time back.
 
 ## The seeded test
 
