@@ -101,14 +101,9 @@ public final class RecordTable {
 
     /** The row with the changes of the command being applied. */
     public Row current(StreamName stream) {
-        Row row = peek(stream);
-        return row != null ? row : rowIn(store.withoutWaiting(), stream);
-    }
-
-    /** The row if it is in memory or has been read ahead, and otherwise null. */
-    public @Nullable Row peek(StreamName stream) {
         Row row = inFront(stream);
-        return row != null || ahead == null ? row : ahead.get(stream);
+        row = row != null || ahead == null ? row : ahead.get(stream);
+        return row != null ? row : rowIn(store.withoutWaiting(), stream);
     }
 
     /** It may run beside a command. Every command has one, so it also lets go of old rows, which spares the thread that applies them. */

@@ -142,9 +142,7 @@ final class Launcher {
                 "-XX:ActiveProcessorCount=" + processors,
                 "-Xmx" + heapMib + "m"));
         // These and the collector's are explained in bin/streamlift.
-        if (!entry.registry()) {
-            flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
-        }
+        flags.addAll(List.of("-XX:MaxInlineLevel=6", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
         if (overrides.stream().noneMatch(flag -> flag.matches("-XX:\\+Use\\w+GC"))) {
             flags.addAll(List.of(
                     "-XX:+UseZGC",
