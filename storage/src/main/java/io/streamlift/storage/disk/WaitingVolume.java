@@ -57,12 +57,12 @@ final class WaitingVolume implements Volume {
         return volume.usedBytes();
     }
 
-    /** None while a change waits, since a quota or a lack of inodes does not show in what the file system reports. */
     @Override
     public long sizeBytes() {
         return volume.sizeBytes();
     }
 
+    /** None while a change waits, since a quota or a lack of inodes does not show in what the file system reports. */
     @Override
     public long freeBytes() {
         return waiting.get() > 0 ? 0 : volume.freeBytes();
