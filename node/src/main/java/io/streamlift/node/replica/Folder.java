@@ -79,8 +79,9 @@ public final class Folder {
         listener = newListener;
     }
 
+    /** A stream that is moving cannot come to rest before its record changes, which lists it again. */
     void list(Replica replica) {
-        if (!replica.listedToFold) {
+        if (!replica.listedToFold && !replica.record().isMoving()) {
             replica.listedToFold = true;
             listed.add(replica);
         }
