@@ -324,6 +324,10 @@ public final class LeaderTerm implements Commits.Log {
 
     @Override
     public void setCommitted(long position) {
+        // P11: the pieces that are kept for a lagging member may hold what this erases.
+        if (replica.log().hasUncommittedErasure()) {
+            pieces.release();
+        }
         committed = position;
         shard.replicas.commit(replica, new Point(ballot, position));
     }

@@ -31,7 +31,8 @@ final class SliceReader {
 
     private @Nullable LogSlice lastOfPass;
 
-    private boolean isReleased;
+    /** A read that began before a release is not kept. */
+    private int releases;
 
     private record Reading(Point after, List<Consumer<@Nullable LogSlice>> waiting) {}
 
@@ -50,6 +51,7 @@ final class SliceReader {
         if (!stillWanted.getAsBoolean() || share(after, done)) {
             return;
         }
+        int releasesBefore = releases;
         var reading = new Reading(after, new ArrayList<>(List.of(done)));
         // Another member's read of the same piece may have begun while this one waited for room.
         BooleanSupplier begins = () -> {
@@ -61,7 +63,7 @@ final class SliceReader {
             open = reading.equals(open) ? null : open;
             reading.waiting().forEach(each -> each.accept(slice));
             dropPassed();
-            if (slice != null && !isReleased && members.leastSent() <= after.position()) {
+            if (slice != null && releases == releasesBefore && members.leastSent() <= after.position()) {
                 kept = kept == null ? new SharedPieces.Reader() : kept;
                 shard.sharedPieces.keep(kept, slice);
             }
@@ -88,15 +90,17 @@ final class SliceReader {
         }
     }
 
-    /** Lets go of all pieces, for good. */
+    /** Lets go of all that has been read so far. */
     void release() {
-        isReleased = true;
-        dropPassed();
+        releases++;
+        if (kept != null) {
+            shard.sharedPieces.dropBefore(kept, Long.MAX_VALUE);
+        }
     }
 
     private void dropPassed() {
         if (kept != null) {
-            shard.sharedPieces.dropBefore(kept, isReleased ? Long.MAX_VALUE : members.leastSent());
+            shard.sharedPieces.dropBefore(kept, members.leastSent());
         }
     }
 

@@ -9,6 +9,7 @@ import io.streamlift.node.peer.PeerFrame;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.cluster.Hardware;
 import io.streamlift.sim.cluster.SimStream;
@@ -122,6 +123,27 @@ class HistoryChannelTest {
         assertThat(cluster.node("a").stats()).containsEntry("pieces_from_history_total", pieces.size() / 3L);
         assertThat(stream.readAll()).isEqualTo(appended);
         cluster.healAndVerify();
+    }
+
+    @Test
+    void aTargetThatLagsIsNotSentAnEventThatHasBeenErasedSinceItWasRead() {
+        SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b", "c");
+        SimStream stream = longStreamOnA(cluster);
+        cluster.node("c").disk().slowTo(ofMillis(200), ofMillis(300));
+        stream.moveTo("a", "b", "c");
+        cluster.runUntil(() -> pieces.stream().anyMatch(StreamMessage.History::last));
+        long position = EVENTS - 1;
+
+        cluster.runUntil(stream.erase(position)::isDone);
+        pieces.clear();
+        cluster.runUntil(() -> stream.isSettledOn("a", "b", "c"));
+
+        assertThat(pieces.stream()
+                        .flatMap(each -> each.piece().slice().runs().stream())
+                        .flatMap(run -> run.events().toEvents(run.firstPosition()).stream())
+                        .filter(event -> event.position() == position))
+                .singleElement()
+                .matches(StoredEvent::erased);
     }
 
     @Test
