@@ -112,7 +112,7 @@ export class Calls {
           this.#detours.failed(stream, node);
         }
         // The link may be slower than the transport reckons.
-        if (outcome.unanswered && isUpload(request)) request.patienceMillis *= 2;
+        if (outcome.unanswered && outcome.inDoubt && isUpload(request)) request.patienceMillis *= 2;
         await retries.pause(due);
       } else if (outcome !== "unsent") {
         this.#served(stream, node);

@@ -84,12 +84,21 @@ function firstUnfitIn(value: object): Unfit | undefined {
   }
   // Every built-in class that keeps its content elsewhere than in properties, such as Map, has another tag.
   if (Object.prototype.toString.call(value) !== "[object Object]") return { value, path: "" };
-  for (const [key, part] of Object.entries(value)) {
+  const entries = Object.entries(value);
+  if (entries.length === 0 && hasGetters(Object.getPrototypeOf(value))) return { value, path: "" };
+  for (const [key, part] of entries) {
     // A property that is left out reads as undefined too.
     const unfit = part === undefined ? undefined : firstUnfit(part);
     if (unfit) return { ...unfit, path: `.${key}${unfit.path}` };
   }
   return;
+}
+
+/** A class with getters and no properties keeps its content in private fields, and would be stored as `{}`. */
+function hasGetters(prototype: unknown): boolean {
+  if (prototype === null || Object.getPrototypeOf(prototype) === null) return false;
+  const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
+  return members.some((member) => "get" in member) || hasGetters(Object.getPrototypeOf(prototype));
 }
 
 export function decode<Data>(wire: WireEvent): StoredEvent<Data> {

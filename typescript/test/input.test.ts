@@ -10,6 +10,13 @@ const one = [{ data: 1 }];
 const circular: object[] = [];
 circular.push(circular);
 
+class Price {
+  readonly #cents = 1;
+  get cents() {
+    return this.#cents;
+  }
+}
+
 const CASES: [RegExp, () => unknown][] = [
   [/looks like "http:/, () => new Streamlift({ nodes: ["10.0.0.11:7401"] })],
   [/looks like "http:/, () => new Streamlift({ nodes: ["localhost:7401"] })],
@@ -35,6 +42,7 @@ const CASES: [RegExp, () => unknown][] = [
   [/unlike Map.* at data.a\[1\]/, () => client.append("s", [{ data: { a: [0, new Map([[1, 2]])] } }])],
   [/unlike Set.* at metadata.a/, () => client.append("s", [{ data: 1, metadata: { a: new Set([1]) } }])],
   [/at data.file/, () => client.append("s", [{ data: { file: Buffer.from("a") } }])],
+  [/at data.price/, () => client.append("s", [{ data: { price: new Price() } }])],
   [/unlike NaN/, () => client.append("s", [{ data: { price: NaN } }])],
   [/unlike Invalid Date/, () => client.append("s", [{ data: [new Date("soon")] }])],
   [/unlike undefined at data\[0\]/, () => client.append("s", [{ data: [undefined] }])],
