@@ -35,6 +35,20 @@ These are µs of processor time for a move, with the old and the new code side b
 
 Alone on those cores, the new code replayed the first wave at 161,000 moves a second, with 4.5 µs on the applying thread. All these runs of the new code had the last two rows of the next table, which were undone afterwards.
 
+## Three real members
+
+This is `bench registry --nodes 140 --records 4500000 --wave 4500000 --lookups 5000 --no-faults`, in turn on a quiet machine of 32 cores with under 0.1% stolen. Both sides had the new pretend nodes, with the window that a deadline gives, and each member was told that it had eight cores. Every answer was right.
+
+| | `7cc122e0` | the code as it is |
+|---|---|---|
+| moves a second | 138,400; 162,100; 146,300 | 206,600; 223,400; 201,500 |
+| the applying thread for a move, µs | 6.0; 5.2; 5.5 | 3.6; 3.4; 3.6 |
+| a member's whole process for a move, µs | 30.9; 27.5; 29.5 | 25.5; 23.4; 25.9 |
+| heartbeat p99, ms | 159; 153; 155 | 109; 111; 117 |
+| lookup p99, ms, from its schedule | 322; 167; 73 | 108; 102; 35 |
+
+**That is 1.4 times the rate, and does not show the target.** This machine is faster than those of the full-size run, its disk was not capped, and the table had an eighth of the size. The same ratio would give about 150,000 there.
+
 ## What did not pay
 
 | | |
@@ -47,7 +61,7 @@ Alone on those cores, the new code replayed the first wave at 161,000 moves a se
 
 ## What stands in the way
 
-- **The applying and the writing thread each allow about 220,000 to 260,000 moves a second**, and each waits for the other. Two thirds of a write is RocksDB's skip lists. The two tables cannot be written side by side, since a flush between the halves would make a checkpoint that is no state of the registry.
+- **The applying and the writing thread each allowed about 220,000 to 260,000 moves a second in the replay**, and each waits for the other. Two thirds of a write is RocksDB's skip lists. The two tables cannot be written side by side, since a flush between the halves would make a checkpoint that is no state of the registry.
 - A move still costs the state machine 21 µs in all, which is four cores at 200,000, before Raft, the network and the nodes' scans.
 - **A move with `onto` costs three times as much.** It has four changes, and the last two each read a record and a note at random.
 - Without a deadline, `RegistryWindow` lets 140 loops make about 84,000 moves a second, whatever the registry could do.
