@@ -1,6 +1,6 @@
 # A prune deleted the last copy of events that a recovery gave up
 
-**Found by.** A reading of the code, by a model. A test then showed it for a stream's first events, and for its last ones too.
+**Found by.** A reading of the code, by a model. The tests came with the fix, and were not run without it.
 
 **How it showed.** A forced recovery gave up events that a backup had saved. `backup create --full` and `backup prune`, as a schedule would run them, both exited with 0, and the events were gone. An ordinary run printed a note, and a full one did not.
 
