@@ -32,14 +32,11 @@ public final class MoveScheduler {
     public enum Precedence {
         /** Long streams that are being written, the latest to be taken first. */
         FIRST,
-        /** Other streams that are being written, in the order in which they were taken. */
+        /** Other streams that are being written, in the order in which they were taken. The pacer spreads them among the rest. */
         ACTIVE,
         /** The rest, in that order. */
         USUAL
     }
-
-    /** More than a shard will ever take. */
-    private static final long FIRST_USUAL_ORDER = 1L << 60;
 
     /** A job asks for more streams once fewer of its own than this are waiting. */
     private static final int HUNGRY_BELOW = 4_096;
@@ -83,7 +80,7 @@ public final class MoveScheduler {
             long order = switch (precedence) {
                 case FIRST -> -taken;
                 case ACTIVE -> taken;
-                case USUAL -> FIRST_USUAL_ORDER + taken;
+                case USUAL -> MoveTask.FIRST_USUAL_ORDER + taken;
             };
             if (job.kind() == Job.Kind.DROP) {
                 drop(new MoveTask(item, job, order, 0, one));
@@ -165,7 +162,7 @@ public final class MoveScheduler {
                 && same != null
                 && same.size() >= MAX_BEHIND_LAGGARD
                 && shard.pacer.hasLaggard(route.nodes())) {
-            route = new Route(NodeList.EMPTY, false, false, task.cappedBy(), true);
+            route = new Route(NodeList.EMPTY, false, false, false, task.cappedBy(), true);
         }
         queues.computeIfAbsent(route, _ -> new PriorityQueue<>(Comparator.comparingLong(MoveTask::order)))
                 .add(task);
@@ -229,6 +226,15 @@ public final class MoveScheduler {
         }
         if (route.urgent()) {
             shard.pacer.admitUrgentStart(() -> startNext(route));
+        } else if (route.active()) {
+            MoveTask next = queue.element();
+            shard.pacer.admitActiveStart(
+                    route.nodes(),
+                    route.due(),
+                    route.cappedBy(),
+                    next.order(),
+                    next.knownBytes(),
+                    () -> startNext(route));
         } else {
             shard.pacer.admitStart(
                     route.nodes(),

@@ -14,10 +14,17 @@ import io.streamlift.protocol.registry.WorkItem;
  */
 record MoveTask(WorkItem item, Job job, long order, long knownBytes, Runnable done) {
     /** The streams that wait for the same other nodes. Those that are left for the next pass still take their turn, which bounds a pass's pace. */
-    record Route(NodeList nodes, boolean urgent, boolean due, long cappedBy, boolean leftForLater) {}
+    record Route(NodeList nodes, boolean urgent, boolean active, boolean due, long cappedBy, boolean leftForLater) {}
+
+    /** The order of the first idle stream, which is more than a shard will ever take. */
+    static final long FIRST_USUAL_ORDER = 1L << 60;
 
     boolean ahead() {
         return order < 0;
+    }
+
+    private boolean active() {
+        return !ahead() && order < FIRST_USUAL_ORDER;
     }
 
     boolean urgent() {
@@ -45,6 +52,6 @@ record MoveTask(WorkItem item, Job job, long order, long knownBytes, Runnable do
     /** A repair goes by its new members alone. With the surviving ones too, a sender would have a hundred routes. */
     Route route(int self) {
         NodeList nodes = urgent() ? newcomers() : item.target().filter(node -> node != self);
-        return new Route(nodes, urgent(), due(), cappedBy(), false);
+        return new Route(nodes, urgent(), active(), due(), cappedBy(), false);
     }
 }

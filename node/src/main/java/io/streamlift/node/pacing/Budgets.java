@@ -10,7 +10,7 @@ import java.util.Map;
  * <ul>
  *   <li>the shard's own budget, together with the budget that each of its targets grants;
  *   <li>for a repair, the shard's floor for repairs, together with its share of each target's;
- *   <li>for a wave with a deadline, the floor that meets the deadline, unless a node is slow.
+ *   <li>for a wave with a deadline, the floor that meets the deadline, unless a node is slow or holds its clients back.
  * </ul>
  *
  * It is charged to all that apply, so a floor adds nothing while feedback allows more.
@@ -52,6 +52,10 @@ final class Budgets {
         this.paced = paced;
     }
 
+    boolean isPaced() {
+        return paced;
+    }
+
     /** Whether an operator has given a deadline, or turned pacing off. */
     boolean isHurried() {
         return !paced || deadlineRate > 0;
@@ -78,7 +82,7 @@ final class Budgets {
     }
 
     boolean hasOwnRoom() {
-        return own.isOpen();
+        return own.isOpen() || (deadlineRate > 0 && deadlineFloor.isOpen());
     }
 
     boolean hasRoom(Demand demand) {
@@ -89,7 +93,7 @@ final class Budgets {
             Target target = target(demand.nodes().get(i));
             byFeedback &= target.budget.isOpen();
             byRepair &= target.repairFloor.isOpen();
-            byDeadline &= !target.slow;
+            byDeadline &= !target.slow && target.rate > Pacer.NEXT_TO_NOTHING;
         }
         return (byFeedback || byRepair || byDeadline) && caps.isOpen(demand.job());
     }

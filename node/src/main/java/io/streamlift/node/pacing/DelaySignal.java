@@ -4,7 +4,8 @@ package io.streamlift.node.pacing;
  * Watches one of a shard's waits, and says how many are longer than background work may make them.
  *
  * <p>No fixed threshold suits every machine, so it tracks the wait's 99th percentile. The baseline is that percentile while
- * background work cannot be the cause, and the limit is a margin above the baseline.
+ * background work cannot be the cause, and the limit is a margin above the baseline. On a noisy host the percentile swings by itself, so
+ * the margin follows its mean deviation, as TCP's retransmission timeout does. See journal/noisy-hosts.md.
  */
 final class DelaySignal {
     /** Clients may see 2 ms or a quarter more. Some of that is spent in their sockets, where no node can time it. */
@@ -18,6 +19,14 @@ final class DelaySignal {
     /** Only a baseline that is close to this already may take the limit beyond it. */
     private static final double MOST_NANOS = 18_000_000;
 
+    private static final double DEVIATIONS = 4;
+
+    /**
+     * The further margin where the host alone takes waits past {@link #MOST_NANOS}. The worst hosts then set the cluster's percentile.
+     * So this is much for a node that is only a little noisy, and little for one of those.
+     */
+    private static final double NOISY_MARGIN_NANOS = 50_000_000;
+
     /** In a step with fewer waits than this, each counts as one of this many. */
     private static final double FEW = 50;
 
@@ -26,6 +35,10 @@ final class DelaySignal {
 
     private static final double TRACKING_GAIN = 6;
     private static final double BASELINE_GAIN = 0.1;
+    private static final double DEVIATION_GAIN = 0.05;
+
+    /** Under work the deviation can only fall, and takes about a minute for that, since a host's bad spells return. */
+    private static final double FORGETTING = 0.004;
 
     /** How much of the wait is known not to come from background work. */
     enum Cause {
@@ -36,19 +49,17 @@ final class DelaySignal {
         UNKNOWN
     }
 
-    /** The shares of a step's waits that were over the limit, over the lower one for work that could as well wait, and long by any measure. */
-    record Late(double overLimit, double overSpare, double overLong) {
+    /** The shares of a step's waits that were over the limit, and over the lower one for work that could as well wait. */
+    record Late(double overLimit, double overSpare) {
         Late max(Late other) {
-            return new Late(
-                    Math.max(overLimit, other.overLimit),
-                    Math.max(overSpare, other.overSpare),
-                    Math.max(overLong, other.overLong));
+            return new Late(Math.max(overLimit, other.overLimit), Math.max(overSpare, other.overSpare));
         }
     }
 
     private double recentNanos = 2_000_000;
     private double baselineNanos = recentNanos;
     private double restingNanos = recentNanos;
+    private double deviationNanos;
     private double limitNanos = Double.MAX_VALUE;
     private double spareNanos = Double.MAX_VALUE;
 
@@ -57,14 +68,12 @@ final class DelaySignal {
     private int overRecent;
     private int overLimit;
     private int overSpare;
-    private int overLong;
 
     void observe(long nanos) {
         count++;
         overRecent += (double) nanos > recentNanos ? 1 : 0;
         overLimit += (double) nanos > limitNanos ? 1 : 0;
         overSpare += (double) nanos > spareNanos ? 1 : 0;
-        overLong += nanos > HostNoise.LONG_NANOS ? 1 : 0;
     }
 
     /** How many there have been in this step. */
@@ -72,15 +81,10 @@ final class DelaySignal {
         return count;
     }
 
-    /** Whether most of them were long, as they are not when a machine only stalls now and then. */
-    boolean areMostLong() {
-        return 2 * overLong > count;
-    }
-
     /** Judges the waits since the last call. From now on both limits are at least {@code leastNanos}. */
     Late step(Cause cause, double leastNanos) {
         double all = Math.max(FEW, count);
-        Late late = new Late(overLimit / all, overSpare / all, overLong / all);
+        Late late = new Late(overLimit / all, overSpare / all);
         if (count > 0) {
             recentNanos *= 1 + TRACKING_GAIN * (Math.min(overRecent / all, MOST_TRACKED_SHARE) - 0.01 * count / all);
             learn(cause);
@@ -88,14 +92,20 @@ final class DelaySignal {
         // A baseline that was learnt under the least work has some of that work's harm in it.
         double limit =
                 Math.max(restingNanos + marginAbove(restingNanos), baselineNanos + marginAbove(baselineNanos) / 2);
-        limitNanos = Math.max(leastNanos, Math.min(limit, baselineNanos + marginAbove(baselineNanos)));
+        limit = Math.min(limit, baselineNanos + marginAbove(baselineNanos));
+        limitNanos = Math.max(leastNanos, Math.max(limit, limitForNoise()));
         spareNanos = Math.max(leastNanos, Math.min(limitNanos, restingNanos + SPARE_SHARE * marginAbove(restingNanos)));
         count = 0;
         overRecent = 0;
         overLimit = 0;
         overSpare = 0;
-        overLong = 0;
         return late;
+    }
+
+    private double limitForNoise() {
+        double swing = DEVIATIONS * deviationNanos;
+        boolean isNoisy = swing > marginAbove(baselineNanos) && baselineNanos + swing > MOST_NANOS;
+        return baselineNanos + swing + (isNoisy ? NOISY_MARGIN_NANOS : 0);
     }
 
     private static double marginAbove(double nanos) {
@@ -104,6 +114,8 @@ final class DelaySignal {
 
     /** What was learnt under work lasts only as long as it is seen. And a wait that has halved was never the machine's own. */
     private void learn(Cause cause) {
+        double change = Math.abs(recentNanos - baselineNanos) - deviationNanos;
+        deviationNanos += cause != Cause.UNKNOWN ? DEVIATION_GAIN * change : FORGETTING * Math.min(0, change);
         double target = cause != Cause.UNKNOWN
                 ? recentNanos
                 : Math.min(baselineNanos, Math.clamp(restingNanos, recentNanos, 2 * recentNanos));

@@ -10,9 +10,6 @@ final class Inflows {
     /** The same for waves. Repairs count against it, and so leave them only the least. */
     static final double WAVE_FLOOR = 16 << 20;
 
-    /** On a {@linkplain HostNoise noisy host} the floors for waves are this many times as high. A new node then takes its share of one in time. */
-    private static final double NOISY_MULTIPLE = 3;
-
     private static final double LEAST_FOR_WAVES = 2 << 20;
 
     private static final double SMOOTHING = 0.5;
@@ -35,7 +32,7 @@ final class Inflows {
     }
 
     /** Returns the most that one sender has sent since the last call, when each was granted that rate for waves. */
-    double step(long elapsedMillis, double grantedRate, boolean noisy) {
+    double step(long elapsedMillis, double grantedRate) {
         double seconds = (double) elapsedMillis / 1e3;
         double ungrantedRate = 0;
         double total = 0;
@@ -53,9 +50,8 @@ final class Inflows {
         repairRate = corrected(repairRate, REPAIR_FLOOR, REPAIR_FLOOR);
         // Only work that came without a grant may take a sender below an equal share, or a fast wave would wind its own
         // floor down.
-        double multiple = noisy ? NOISY_MULTIPLE : 1;
-        double leastForWaves = Math.max(LEAST_FOR_WAVES, multiple * WAVE_FLOOR - ungrantedRate);
-        waveRate = Math.min(multiple * RateController.FLOOR, corrected(waveRate, multiple * WAVE_FLOOR, leastForWaves));
+        double leastForWaves = Math.max(LEAST_FOR_WAVES, WAVE_FLOOR - ungrantedRate);
+        waveRate = Math.min(RateController.FLOOR, corrected(waveRate, WAVE_FLOOR, leastForWaves));
         return most;
     }
 

@@ -14,6 +14,7 @@ public final class NodeLoad {
     private final List<LoadMonitor> shards;
     private Response.Window window = Response.Window.FIRST;
     private int subscribers;
+    private boolean holdsClientsBack;
     private boolean inMaintenance;
     private Fitness fitness = Fitness.BUSY;
     private Connectivity connectivity = Connectivity.UNKNOWN;
@@ -26,7 +27,8 @@ public final class NodeLoad {
     public void tick(int shard, LoadMonitor.Sample sample) {
         shards.get(shard).tick(sample);
         fitness = shards.stream().map(LoadMonitor::fitness).reduce(Fitness.FIT, Fitness::worse);
-        demotion.setHoldsClientsBack(shards.stream().anyMatch(LoadMonitor::isLimited));
+        holdsClientsBack = shards.stream().anyMatch(LoadMonitor::isLimited);
+        demotion.setHoldsClientsBack(holdsClientsBack);
         int requests = shards.stream().mapToInt(LoadMonitor::window).min().orElseThrow();
         window = new Response.Window(
                 requests,
@@ -70,6 +72,11 @@ public final class NodeLoad {
 
     public Connectivity connectivity() {
         return connectivity;
+    }
+
+    /** Whether a window was cut, and has not grown back. */
+    boolean holdsClientsBack() {
+        return holdsClientsBack;
     }
 
     /** Whether some loop or disk of the node has just been late. */

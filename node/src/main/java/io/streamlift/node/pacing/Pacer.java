@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * {@link RateController} says how much the shard can bear, {@link Budgets} whether there is room, and this class what goes next.
  *
  * <p>Repairs go before everything else: first those of busy streams, then those of short ones. Of the rest of the budget, very long
- * streams that are being written get most. What they leave is divided between long copies and other work by what each has left.
+ * streams that are being written get most. What they leave is divided between active and idle streams by what each has left. Active ones
+ * cost bytes and idle ones cost moves, so the disks and the registry then work at the same time. See journal/active-streams-first.md.
  *
  * <p>Starts are charged one at a time. A batch that overdrew the budget would leave a long copy one grant for each batch, whatever its share.
  */
@@ -31,6 +32,12 @@ public final class Pacer {
 
     /** All that a slow node takes of a wave from each shard. It is more than nothing, so that the wave ends. */
     private static final double TRICKLE = 256 << 10;
+
+    /** What a node grants while it holds its clients back. It is too little to matter, and tells senders that no deadline overrides it. */
+    static final double NEXT_TO_NOTHING = 1 << 10;
+
+    /** A wave that has yielded for this long is not what overloads the node, and may be the cure. It then goes on as on a slow node. */
+    private static final long MOST_YIELD_MILLIS = 30_000;
 
     /** A slow node takes this share of its floor for repairs. */
     private static final double SLOW_REPAIR_SHARE = 0.15;
@@ -51,10 +58,14 @@ public final class Pacer {
     /** With this many copies waiting, more moves would only wait too. */
     private static final int MANY_COPIES = 32;
 
-    /** Long copies get at least half of the budget, since nothing can hurry one that is left for last. */
-    private static final double LEAST_LONG_WEIGHT = 1;
+    /** Few idle streams are long, so their moves go on beside the copies of active ones. */
+    private static final int MANY_COPIES_FOR_IDLE = 4 * MANY_COPIES;
 
-    private static final double MOST_LONG_WEIGHT = 16;
+    /** Active streams and long copies get this multiple of their share, since nothing can hurry a long copy that is left for last. */
+    private static final double ACTIVE_HASTE = 1.5;
+
+    private static final double LEAST_ACTIVE_WEIGHT = 0.25;
+    private static final double MOST_ACTIVE_WEIGHT = 16;
 
     /** Against that of all other work together. */
     private static final double BUSY_GIANTS_WEIGHT = 8;
@@ -121,11 +132,13 @@ public final class Pacer {
 
     private final FairQueue others = new FairQueue();
     private final Share busyGiants = others.add(BUSY_GIANTS_WEIGHT);
-    private final Share longWork = others.add(LEAST_LONG_WEIGHT);
+    private final Share longWork = others.add(1);
+    private final Share activeStarts = others.add(1);
     private final Share shortWork = others.add(1);
 
     private long sequence;
     private double spent;
+    private long overloadedMillis;
     private int stepsInTurn;
     private boolean scheduled;
 
@@ -173,6 +186,16 @@ public final class Pacer {
         schedule();
     }
 
+    /** The same for a stream that is being written, whose move will copy that many bytes. Such steps are spread among the others by those. */
+    public void admitActiveStart(NodeList nodes, boolean due, long job, long order, long bytes, Runnable step) {
+        Runnable counted = () -> {
+            activeStarts.spent((double) bytes);
+            step.run();
+        };
+        activeStarts.starts.add(new Demand(nodes, false, due, job), order, new Task(Cost.START, counted));
+        schedule();
+    }
+
     /** The same for a step that restores a replica, and so goes ahead of waves. */
     public void admitUrgentStart(Runnable step) {
         shortRepairs.starts.add(Demand.local(true), 0, new Task(Cost.START, step));
@@ -194,10 +217,11 @@ public final class Pacer {
     /** Forgets the starts that wait for that job. */
     public void cancelStarts(long job) {
         shortWork.starts.clear(demand -> demand.job() == job);
+        activeStarts.starts.clear(demand -> demand.job() == job);
     }
 
     public int waitingStarts() {
-        return shortWork.starts.size() + shortRepairs.starts.size();
+        return shortWork.starts.size() + activeStarts.starts.size() + shortRepairs.starts.size();
     }
 
     /** Charges bytes that the copy sent without a grant, or with a negative number, gives back what it did not use. */
@@ -231,7 +255,12 @@ public final class Pacer {
 
     /** The rate at which each peer is told that it may send. */
     public long grantedRate() {
-        return (long) (isSlow() ? Math.min(TRICKLE, pace.rate()) : pace.rate());
+        return (long) (isYielding() ? NEXT_TO_NOTHING : isThrottled() ? Math.min(TRICKLE, pace.rate()) : pace.rate());
+    }
+
+    /** Whether the node holds its clients back, so that only repairs may copy history. */
+    public boolean isYielding() {
+        return overloadedMillis > 0 && overloadedMillis <= MOST_YIELD_MILLIS;
     }
 
     /** The rate at which each peer may send repairs, whatever the strain. */
@@ -252,14 +281,18 @@ public final class Pacer {
             stats.add(holdup(), elapsedMillis);
         }
         WavePace.Rates rates = waves.rates(longCopies.left(host.nanoTime()));
-        longWork.weight = Math.clamp(rates.longToShort(), LEAST_LONG_WEIGHT, MOST_LONG_WEIGHT);
+        longWork.weight = Math.clamp(ACTIVE_HASTE * rates.activeToIdle(), LEAST_ACTIVE_WEIGHT, MOST_ACTIVE_WEIGHT);
+        activeStarts.weight = longWork.weight;
         busyGiants.weight = BUSY_GIANTS_WEIGHT * (longWork.weight + shortWork.weight);
-        pace.setOwnFloors(rates.floor(), rates.noisyFloor());
+        overloadedMillis = load.holdsClientsBack() && budgets.isPaced() ? overloadedMillis + elapsedMillis : 0;
+        pace.setOwnFloor(rates.floor());
         pace.setAim(rates.aim());
         double ownRate = pace.ownRate() * (pace.isUnderLoad() ? waves.easedShare() : 1);
         host.favourAppends(pace.isUnderLoad() && waves.isUnderWay());
-        // A deadline overrides feedback, but nothing is gained by flooding a node that is slow.
-        budgets.setRates(isSlow() ? 2 * TRICKLE : ownRate, isSlow() ? 0 : rates.due());
+        // A deadline overrides feedback, but nothing is gained by flooding a node that is slow or overloaded.
+        budgets.setRates(
+                isYielding() ? NEXT_TO_NOTHING : isThrottled() ? 2 * TRICKLE : ownRate,
+                isThrottled() ? 0 : rates.due());
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
     }
 
@@ -342,11 +375,18 @@ public final class Pacer {
 
     private boolean runNext() {
         return repairs.serve(share -> resume(share) || (repairs.begun() < MANY_COPIES && start(share)))
-                || others.serve(share -> resume(share) || (mayStartOthers() && start(share)));
+                || others.serve(this::takeTurn);
     }
 
-    private boolean mayStartOthers() {
-        return (longWork.begun.size() < MANY_COPIES || longWork.begun.next(budgets::hasRoom) == null)
+    /** Short copies that have begun go before any start, so that moves are opened no faster than they can be finished. */
+    private boolean takeTurn(Share share) {
+        boolean isActive = share.equals(activeStarts);
+        return resume(isActive ? shortWork : share)
+                || (mayStart(isActive ? MANY_COPIES : MANY_COPIES_FOR_IDLE) && start(share));
+    }
+
+    private boolean mayStart(int mostLongCopies) {
+        return (longWork.begun.size() < mostLongCopies || longWork.begun.next(budgets::hasRoom) == null)
                 && !registry.isBackedUp(budgets.isHurried());
     }
 
@@ -398,6 +438,10 @@ public final class Pacer {
         share.spent(demand.urgent() ? cost.repair() : cost.own());
         spent += cost.own();
         waves.spent(demand.job() == RateLimits.EXEMPT ? 0 : cost.own());
+    }
+
+    private boolean isThrottled() {
+        return isSlow() || overloadedMillis > 0;
     }
 
     private boolean isSlow() {

@@ -17,8 +17,6 @@ import io.streamlift.node.stats.Timing;
  * only to reach the {@linkplain #setAim aim}, and its own work passes that only while the waits have hardly risen, and it leads
  * few appends. Under load, the harm of going faster falls on its targets' appends as much as on its own.
  *
- * <p>Where {@link HostNoise} shows that slowing down does not help, the floors rise to what ends a wave in time.
- *
  * <p>Work at an even pace does harm that lasts, while a stall of the machine comes and goes at any pace. So the share is taken four
  * times a second, and counts in full only as far as it has lasted. See journal/pacing-by-latency.md and journal/even-waves.md.
  */
@@ -69,10 +67,8 @@ public final class RateController {
     private DelaySignal flushes = new DelaySignal();
     private DelaySignal loop = new DelaySignal();
     private Inflows inflows = new Inflows();
-    private HostNoise noise = new HostNoise();
     private double rate = FLOOR;
     private double ownFloor = 2 * FLOOR;
-    private double noisyFloor;
     private double aim = Double.MAX_VALUE;
     private double timesTheAim = 1;
     private double usedRate;
@@ -104,9 +100,8 @@ public final class RateController {
         flushes = new DelaySignal();
         loop = new DelaySignal();
         inflows = new Inflows();
-        noise = new HostNoise();
         rate = FLOOR;
-        setOwnFloors(2 * FLOOR, 0);
+        ownFloor = 2 * FLOOR;
         aim = Double.MAX_VALUE;
         timesTheAim = 1;
         usedRate = 0;
@@ -134,17 +129,12 @@ public final class RateController {
 
     /** Most streams go to two nodes. */
     double ownRate() {
-        return Math.max(floor(), Math.min(2 * rate, timesTheAim * aim));
+        return Math.max(ownFloor, Math.min(2 * rate, timesTheAim * aim));
     }
 
-    private double floor() {
-        return noise.drownsFeedback() ? Math.max(ownFloor, noisyFloor) : ownFloor;
-    }
-
-    /** Takes what the shard may send whatever the strain, and what it may send if the strain is not of its making. */
-    void setOwnFloors(double floor, double onNoisyHost) {
+    /** Takes what the shard may send whatever the strain. */
+    void setOwnFloor(double floor) {
         ownFloor = floor;
-        noisyFloor = onNoisyHost;
     }
 
     /** Takes the rate at which the shard would end its own work soon enough. */
@@ -169,7 +159,7 @@ public final class RateController {
             return false;
         }
         appendRate += SMOOTHING * (appends.waits() * 1e3 / (double) stepMillis - appendRate);
-        double received = inflows.step(stepMillis, rate(), noise.drownsFeedback());
+        double received = inflows.step(stepMillis, rate());
         boolean cut = step(Math.max(received, sent / 2) * 1e3 / (double) stepMillis);
         beginStep();
         return cut;
@@ -191,9 +181,7 @@ public final class RateController {
                 ? Cause.NO_WORK
                 : flooredSteps >= LASTING_STEPS && coldSteps == 0 ? Cause.LEAST_WORK : Cause.UNKNOWN;
 
-        boolean diskStruggled = storageWasBehind || flushes.areMostLong();
         Late late = judgeWaits(cause);
-        noise.step(cause, late.overLong(), diskStruggled);
         double permille = countedPermille(late);
         if (cause != Cause.UNKNOWN) {
             noisePermille = Math.min(MOST_NOISE_PERMILLE, noisePermille + NOISE_SMOOTHING * (permille - noisePermille));
@@ -206,13 +194,13 @@ public final class RateController {
         double first = coldSteps > 0 && stepsSinceAppend < IDLE_STEPS ? FLOOR : FIRST;
         double ceiling = Math.max(Math.max(first, HEADROOM * usedRate), rate * (1 - DECAY));
         // Below the floors a cut changes nothing, and would only delay the next rise.
-        double least = Math.min(floor() / 2, inflows.waveRate());
+        double least = Math.min(ownFloor / 2, inflows.waveRate());
         double before = rate;
         rate = Math.clamp(rate * (idle ? Math.max(1, factor) : factor), least, Math.max(least, ceiling));
         double spareStrain = Math.min(MOST_PASSING_PERMILLE, 1000 * late.overSpare()) / TOLERATED_PERMILLE;
         double mostTimes = isUnderLoad() ? 1 : 2 * rate / aim;
         timesTheAim = Math.max(1, Math.min(timesTheAim * factorFor(spareStrain), mostTimes));
-        boolean floored = rate < 1.2 * least && !noise.drownsFeedback();
+        boolean floored = rate < 1.2 * least;
         flooredSteps = Math.clamp(flooredSteps + (floored ? 1 : -1), 0, LASTING_STEPS);
         return factor < 1 && rate < before;
     }

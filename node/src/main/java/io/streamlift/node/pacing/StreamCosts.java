@@ -1,7 +1,7 @@
 package io.streamlift.node.pacing;
 
 /**
- * Estimates what the streams that a shard has yet to move will cost. Active streams go first and hold most of the bytes, so no mean
+ * Estimates what the streams that a shard has yet to move will cost. Active streams hold most of the bytes, so no mean
  * would do for them. They are in memory, and are counted one by one. The others are taken to be like those of them that have begun.
  */
 public final class StreamCosts {
@@ -45,6 +45,11 @@ public final class StreamCosts {
     void forgetSamples() {
         sampledStreams = 0;
         sampledBytes = 0;
+    }
+
+    /** The cost of the streams whose lengths are known. */
+    double ofKnown() {
+        return (double) knownStreams * Pacer.START_COST + (double) knownBytes;
     }
 
     /** The mean cost of one of the streams that are left. */

@@ -5,11 +5,11 @@ package io.streamlift.node.pacing;
  * to appends grows faster than the pace, so an even one does the least. See journal/what-a-wave-costs-appends.md.
  */
 final class WavePace {
-    /** With the time that a node takes to hear of a wave and to end its last moves, that is under two minutes. */
-    private static final long AIM_MILLIS = 112_000;
+    /** With the time that a node takes to hear of a wave and to end its last moves, that is under 75 s. */
+    static final long AIM_MILLIS = 67_000;
 
     /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
-    private static final double MOST_CATCH_UP = 1.5;
+    private static final double MOST_CATCH_UP = 1.25;
 
     /** Nor does it sprint to make up a moment at the end. */
     private static final long LEAST_CATCH_UP_MILLIS = 6_000;
@@ -35,18 +35,15 @@ final class WavePace {
 
     private static final double MOST_WAVE_FLOOR = 24 << 20;
 
-    private static final double MOST_NOISY_FLOOR = 32 << 20;
-
     /**
      * In the units of {@link Cost}, a second.
      *
      * @param floor applies whatever the strain
-     * @param noisyFloor applies instead where slowing down does not help. It makes up for all the time that the host has taken.
      * @param aim applies while appends are within their margin
      * @param due is what the operators' deadlines ask
-     * @param longToShort the work of long copies other than busy giants, as a multiple of that of starts and short copies
+     * @param activeToIdle the work of active streams and long copies, other than busy giants, as a multiple of that of idle streams
      */
-    record Rates(double floor, double noisyFloor, double aim, double due, double longToShort) {}
+    record Rates(double floor, double aim, double due, double activeToIdle) {}
 
     final StreamCosts costs = new StreamCosts();
 
@@ -82,12 +79,12 @@ final class WavePace {
 
     Rates rates(LongCopies.Left copies) {
         if (!outlook.hasWaves()) {
-            return new Rates(FLOOR, FLOOR, Double.MAX_VALUE, 0, 1);
+            return new Rates(FLOOR, Double.MAX_VALUE, 0, 1);
         }
         double costOfAStream = costs.ofOneIn(outlook.streamsLeft());
-        double shortWork = outlook.streamsLeft() * costOfAStream;
-        double longWork = copies.bytes() - copies.busyBytes();
-        double left = Math.max(1, shortWork + copies.bytes());
+        double unstarted = outlook.streamsLeft() * costOfAStream;
+        double activeWork = costs.ofKnown() + copies.bytes() - copies.busyBytes();
+        double left = Math.max(1, unstarted + copies.bytes());
         double inTime = perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis()));
         double mean = perSecond(done + left, AIM_MILLIS);
         double catchUp = Math.clamp(perSecond(left, LEAST_CATCH_UP_MILLIS), mean, MOST_CATCH_UP * mean);
@@ -97,10 +94,9 @@ final class WavePace {
                 perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
         return new Rates(
                 Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
-                Math.clamp(Math.max(inTime, busy), FLOOR, MOST_NOISY_FLOOR),
                 Math.max(FLOOR, Math.max(even, busy)),
                 outlook.due().rate(costOfAStream, copies.dueBytes()),
-                longWork / Math.max(1, shortWork));
+                activeWork / Math.max(1, unstarted - costs.ofKnown()));
     }
 
     private static double perSecond(double work, long millis) {

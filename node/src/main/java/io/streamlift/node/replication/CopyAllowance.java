@@ -27,6 +27,11 @@ final class CopyAllowance {
         return grantedBytes > 0 || appendedBytes - usedUpTo >= LogReader.PIECE_BYTES;
     }
 
+    /** Gives up what the appends have earned so far. Saved up, it would be sent in a burst. */
+    void forfeit(long appendedBytes) {
+        usedUpTo = appendedBytes;
+    }
+
     void grant(int bytes) {
         grantedBytes += bytes;
     }

@@ -234,7 +234,6 @@ class RateControllerTest {
 
     private void aimAt(double rate) {
         pace.setAim(2 * rate);
-        pace.setOwnFloors(2 * RateController.FLOOR, 2 * rate);
     }
 
     /** How many waits meet a stall, and how long it is, both change every few seconds. */
