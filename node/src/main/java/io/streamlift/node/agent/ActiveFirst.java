@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a wave the streams that are being written before its idle ones, the busiest first. The first round comes before the wave's pass by name.
- * Later rounds put the streams that have woken since ahead of those that wait. Whatever a round misses is left to that pass.
+ * Gives a wave the streams that are being written, the busiest first, beside its pass by name. That pass begins after the first page of
+ * them. Later rounds find the streams that have woken since. Whatever a round misses is left to the pass.
  */
 final class ActiveFirst {
     private static final long ROUND_GAP_MILLIS = 5_000;
@@ -56,6 +56,10 @@ final class ActiveFirst {
     private final BitSet asked = new BitSet();
 
     private final Set<StreamName> given = new HashSet<>();
+
+    /** What the pass by name has taken during the first round. That round leaves those streams to it. */
+    private @Nullable Set<StreamName> passed = new HashSet<>();
+
     private final ArrayDeque<Runnable> awaitingRound = new ArrayDeque<>();
 
     /** The round's pages that have yet to be moved, and one more until it has asked for the last. */
@@ -66,14 +70,19 @@ final class ActiveFirst {
         this.wave = wave;
     }
 
-    /** {@code queued} runs once the first round's streams are waiting for their turns. */
+    /** {@code queued} runs once the first page's streams are waiting for their turns. */
     void start(Runnable queued) {
         beginRound(FIRST_GAP_MILLIS, queued);
     }
 
-    /** Whether the stream has its place already. A second start would be paid for, and would count towards the wave's deadline. */
-    boolean hasGiven(WorkItem item) {
-        return given.contains(item.stream());
+    /** Leaves out the streams that have their places already. A second start would be paid for, and would count towards the wave's deadline. */
+    List<WorkItem> leaveToPass(List<WorkItem> items) {
+        List<WorkItem> others =
+                items.stream().filter(item -> !given.contains(item.stream())).toList();
+        if (passed != null) {
+            passed.addAll(others.stream().map(WorkItem::stream).toList());
+        }
+        return others;
     }
 
     /** Runs the task once the streams that have been given so far have had their turns. There must be some. */
@@ -105,7 +114,7 @@ final class ActiveFirst {
         private final ArrayDeque<Iterator<StreamName>> lists = new ArrayDeque<>();
         private final List<StreamName> page = new ArrayList<>();
         private final long gapMillis;
-        private final Runnable queued;
+        private Runnable queued;
         private int hotLeft;
 
         Round(List<List<List<StreamName>>> byShard, long gapMillis, Runnable queued) {
@@ -138,8 +147,11 @@ final class ActiveFirst {
             }
         }
 
-        private void take(@Nullable List<WorkItem> items) {
-            if (items != null) {
+        private void take(@Nullable List<WorkItem> found) {
+            if (found != null) {
+                List<WorkItem> items = found.stream()
+                        .filter(item -> passed == null || !passed.contains(item.stream()))
+                        .toList();
                 page.forEach(stream -> asked.set(bitOf(stream)));
                 items.forEach(item -> given.add(item.stream()));
                 unfinished++;
@@ -149,10 +161,12 @@ final class ActiveFirst {
                 });
             }
             page.clear();
-            if (items != null && !lists.isEmpty()) {
+            queued.run();
+            queued = () -> {};
+            if (found != null && !lists.isEmpty()) {
                 shards.home().host.schedule(Math.max(gapMillis, wave.restMillis()), this::fillPage);
             } else {
-                queued.run();
+                passed = null;
                 finishOne();
             }
         }

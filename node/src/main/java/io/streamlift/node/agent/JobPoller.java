@@ -149,8 +149,7 @@ final class JobPoller {
             after = work.resumeAfter();
             atEnd = after == null;
             firstPass &= !atEnd;
-            List<WorkItem> others =
-                    work.items().stream().filter(item -> !active.hasGiven(item)).toList();
+            List<WorkItem> others = active.leaveToPass(work.items());
             if (others.size() < work.items().size()) {
                 // Another pass would only find them again.
                 active.afterRound(pageOut());

@@ -14,14 +14,6 @@ final class WavePace {
     /** Nor does it sprint to make up a moment at the end. */
     private static final long LEAST_CATCH_UP_MILLIS = 6_000;
 
-    /** Busy giants have this long. The shard's other work waits for them, so it seldom needs much more than its even pace. */
-    private static final long BUSY_MILLIS = 15_000;
-
-    private static final long LEAST_BUSY_MILLIS = 4_000;
-
-    /** Their loops are the busiest already. A wave did most of its harm while they sent more than this. */
-    private static final double MOST_BUSY_RATE = 48 << 20;
-
     /** In a wave's first seconds its code is cold on every node, and streams are still being counted and surveyed. */
     private static final double EASING_MILLIS = 8_000;
 
@@ -89,12 +81,9 @@ final class WavePace {
         double mean = perSecond(done + left, AIM_MILLIS);
         double catchUp = Math.clamp(perSecond(left, LEAST_CATCH_UP_MILLIS), mean, MOST_CATCH_UP * mean);
         double even = Math.min(inTime, catchUp);
-        double busy = Math.min(
-                MOST_BUSY_RATE,
-                perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
         return new Rates(
                 Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
-                Math.max(FLOOR, Math.max(even, busy)),
+                Math.max(FLOOR, even),
                 outlook.due().rate(costOfAStream, copies.dueBytes()),
                 activeWork / Math.max(1, unstarted - costs.ofKnown()));
     }
