@@ -81,6 +81,11 @@ final class DelaySignal {
         return count;
     }
 
+    /** Whether the wait is so long without any work that its margin is a share of it, and more than the least. */
+    boolean hasWideMargin() {
+        return MARGIN_SHARE * (Math.max(restingNanos, baselineNanos) + deviationNanos) > MARGIN_NANOS;
+    }
+
     /** Judges the waits since the last call. From now on both limits are at least {@code leastNanos}. */
     Late step(Cause cause, double leastNanos) {
         double all = Math.max(FEW, count);

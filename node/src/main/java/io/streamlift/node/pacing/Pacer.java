@@ -50,6 +50,10 @@ public final class Pacer {
 
     private static final int LEAST_GRANT = 128 << 10;
     private static final int LARGEST_GRANT = 1 << 20;
+
+    /** A grant leaves back to back, ahead of the appends that follow it. */
+    private static final int LARGEST_GRANT_UNDER_LOAD = 256 << 10;
+
     /** So many starts in a row go to the same nodes, and share their frames and flushes. */
     private static final int STARTS_IN_A_ROW = 32;
 
@@ -62,13 +66,13 @@ public final class Pacer {
     private static final int MANY_COPIES_FOR_IDLE = 4 * MANY_COPIES;
 
     /** Active streams and long copies get this multiple of their share, since nothing can hurry a long copy that is left for last. */
-    private static final double ACTIVE_HASTE = 1.5;
+    private static final double ACTIVE_HASTE = 1.25;
 
     private static final double LEAST_ACTIVE_WEIGHT = 0.25;
-    private static final double MOST_ACTIVE_WEIGHT = 16;
+    private static final double MOST_ACTIVE_WEIGHT = 64;
 
     /** Against that of all other work together. */
-    private static final double BUSY_GIANTS_WEIGHT = 8;
+    private static final double BUSY_GIANTS_WEIGHT = 4;
 
     /** A node that takes less than this share of what the shard could send holds up the streams that wait behind its own. */
     private static final double LAGGARD_SHARE = 0.125;
@@ -226,7 +230,15 @@ public final class Pacer {
 
     /** Charges bytes that the copy sent without a grant, or with a negative number, gives back what it did not use. */
     public void charge(Copy copy, long bytes) {
-        charge(shareOf(copy), copy.demand(), Cost.ofCopy((double) bytes));
+        Share share = shareOf(copy);
+        Cost cost = Cost.ofCopy((double) bytes);
+        if (share.equals(shortWork)) {
+            // Short copies follow their starts, which have had their turns. Those of active streams must not use up the
+            // idle ones' turns.
+            charge(copy.demand(), cost);
+        } else {
+            charge(share, copy.demand(), cost);
+        }
     }
 
     /** Whether one of the nodes takes work much more slowly than this shard could send it. */
@@ -280,7 +292,7 @@ public final class Pacer {
         if (scheduled) {
             stats.add(holdup(), elapsedMillis);
         }
-        WavePace.Rates rates = waves.rates(longCopies.left(host.nanoTime()));
+        WavePace.Rates rates = waves.rates(longCopies.left(host.nanoTime()), pace.hasWideMargin());
         longWork.weight = Math.clamp(ACTIVE_HASTE * rates.activeToIdle(), LEAST_ACTIVE_WEIGHT, MOST_ACTIVE_WEIGHT);
         activeStarts.weight = longWork.weight;
         busyGiants.weight = BUSY_GIANTS_WEIGHT * (longWork.weight + shortWork.weight);
@@ -423,7 +435,8 @@ public final class Pacer {
             }
             case Grant(Copy copy, var _, IntConsumer granted) -> {
                 double allowed = GRANT_SECONDS * budgets.timesPerSecond(demand, Cost.ofCopy(1));
-                int bytes = (int) Math.min(copy.leftBytes(), Math.clamp((long) allowed, LEAST_GRANT, LARGEST_GRANT));
+                int bytes =
+                        (int) Math.min(copy.leftBytes(), Math.clamp((long) allowed, LEAST_GRANT, largestGrant(copy)));
                 charge(copy, bytes);
                 longCopies.granted(copy, bytes, host.nanoTime());
                 granted.accept(bytes);
@@ -434,10 +447,18 @@ public final class Pacer {
     }
 
     private void charge(Share share, Demand demand, Cost cost) {
-        budgets.charge(demand, cost);
         share.spent(demand.urgent() ? cost.repair() : cost.own());
+        charge(demand, cost);
+    }
+
+    private void charge(Demand demand, Cost cost) {
+        budgets.charge(demand, cost);
         spent += cost.own();
         waves.spent(demand.job() == RateLimits.EXEMPT ? 0 : cost.own());
+    }
+
+    private int largestGrant(Copy copy) {
+        return copy.urgent() || budgets.isHurried() || !pace.isUnderLoad() ? LARGEST_GRANT : LARGEST_GRANT_UNDER_LOAD;
     }
 
     private boolean isThrottled() {

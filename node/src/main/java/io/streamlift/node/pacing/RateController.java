@@ -146,6 +146,11 @@ public final class RateController {
         return appendRate >= LOADED_APPENDS;
     }
 
+    /** Whether its appends wait so long anyway that they can bear a quicker wave. */
+    boolean hasWideMargin() {
+        return appends.hasWideMargin();
+    }
+
     double repairRate() {
         return inflows.repairRate();
     }

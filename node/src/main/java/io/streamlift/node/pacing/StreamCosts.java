@@ -52,6 +52,11 @@ public final class StreamCosts {
         return (double) knownStreams * Pacer.START_COST + (double) knownBytes;
     }
 
+    /** The cost of starting the others, without their bytes. */
+    double ofStartingUnknown(double streamsLeft) {
+        return Math.max(0, streamsLeft - knownStreams) * Pacer.START_COST;
+    }
+
     /** The mean cost of one of the streams that are left. */
     double ofOneIn(double streamsLeft) {
         double all = Math.max(1, Math.max(streamsLeft, knownStreams));

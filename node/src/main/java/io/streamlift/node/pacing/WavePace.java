@@ -5,8 +5,11 @@ package io.streamlift.node.pacing;
  * to appends grows faster than the pace, so an even one does the least. See journal/what-a-wave-costs-appends.md.
  */
 final class WavePace {
-    /** With the time that a node takes to hear of a wave and to end its last moves, that is under 75 s. */
-    static final long AIM_MILLIS = 67_000;
+    /** With the time that a node takes to hear of a wave and to end its last moves, that is under two minutes. */
+    static final long AIM_MILLIS = 108_000;
+
+    /** Ending in 70 s adds about a millisecond more to the appends' 99th percentile, so it is for nodes where that is small beside the rest. */
+    static final long QUICK_AIM_MILLIS = 65_000;
 
     /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
     private static final double MOST_CATCH_UP = 1.25;
@@ -33,7 +36,7 @@ final class WavePace {
      * @param floor applies whatever the strain
      * @param aim applies while appends are within their margin
      * @param due is what the operators' deadlines ask
-     * @param activeToIdle the work of active streams and long copies, other than busy giants, as a multiple of that of idle streams
+     * @param activeToIdle the work of active streams and long copies, other than busy giants, as a multiple of that of starting the idle streams
      */
     record Rates(double floor, double aim, double due, double activeToIdle) {}
 
@@ -69,7 +72,7 @@ final class WavePace {
         return isUnderWay() ? Math.clamp(elapsed * elapsed, LEAST_EASED_SHARE, 1) : 1;
     }
 
-    Rates rates(LongCopies.Left copies) {
+    Rates rates(LongCopies.Left copies, boolean quick) {
         if (!outlook.hasWaves()) {
             return new Rates(FLOOR, Double.MAX_VALUE, 0, 1);
         }
@@ -77,15 +80,16 @@ final class WavePace {
         double unstarted = outlook.streamsLeft() * costOfAStream;
         double activeWork = costs.ofKnown() + copies.bytes() - copies.busyBytes();
         double left = Math.max(1, unstarted + copies.bytes());
-        double inTime = perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis()));
-        double mean = perSecond(done + left, AIM_MILLIS);
+        long aimMillis = quick ? QUICK_AIM_MILLIS : AIM_MILLIS;
+        double inTime = perSecond(left, Math.max(1, aimMillis - outlook.ageMillis()));
+        double mean = perSecond(done + left, aimMillis);
         double catchUp = Math.clamp(perSecond(left, LEAST_CATCH_UP_MILLIS), mean, MOST_CATCH_UP * mean);
         double even = Math.min(inTime, catchUp);
         return new Rates(
                 Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
                 Math.max(FLOOR, even),
                 outlook.due().rate(costOfAStream, copies.dueBytes()),
-                activeWork / Math.max(1, unstarted - costs.ofKnown()));
+                activeWork / Math.max(1, costs.ofStartingUnknown(outlook.streamsLeft())));
     }
 
     private static double perSecond(double work, long millis) {

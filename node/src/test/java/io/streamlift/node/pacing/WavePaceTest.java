@@ -47,11 +47,11 @@ class WavePaceTest {
         var goal = new WaveOutlook.Goal(1, USUAL_MILLIS);
         var nothingLong = new LongCopies.Left(0, 0, 0);
         pace.expect(new WaveOutlook(10, 0, goal, goal));
-        WavePace.Rates before = pace.rates(nothingLong);
+        WavePace.Rates before = pace.rates(nothingLong, false);
 
         pace.spent(-1_000 * MIB);
 
-        assertThat(pace.rates(nothingLong)).isEqualTo(before);
+        assertThat(pace.rates(nothingLong, false)).isEqualTo(before);
     }
 
     @Test
@@ -126,7 +126,7 @@ class WavePaceTest {
             long millisLeft = Math.max(STEP_MILLIS, USUAL_MILLIS - millis);
             var usual = new WaveOutlook.Goal(left * 1e3 / (double) millisLeft, millisLeft);
             pace.expect(new WaveOutlook(left, millis, usual, new WaveOutlook.Goal(0, 0)));
-            WavePace.Rates rates = pace.rates(new LongCopies.Left(busyBytes, busyBytes, 0));
+            WavePace.Rates rates = pace.rates(new LongCopies.Left(busyBytes, busyBytes, 0), false);
             double rate = millis < stalledUntilMillis ? 0 : allowed.applyAsDouble(rates);
             if (millis % 1_000 == 0) {
                 ratesBySecond.add(rate);
