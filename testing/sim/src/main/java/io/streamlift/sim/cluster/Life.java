@@ -51,6 +51,7 @@ final class Life implements Node.Listener {
         this.world = machine.cluster.world();
         this.rebuilds = machine.cluster.registry().rebuilds();
         this.process = new SimProcess(world, machine.dice.fork(), this::escaped);
+        process.slowDown(machine.slowdown());
         this.input = process.newLoop();
         this.registryPath = new RegistryPath(machine);
         List<Host> hosts = new ArrayList<>();
@@ -66,7 +67,7 @@ final class Life implements Node.Listener {
                         machine.hardware.memoryBytes(),
                         machine.replacesLostDisk)
                 .withWipeWithin(machine.wipeWithinMillis)
-                .withIdPrintBits(machine.cluster.idPrintBits());
+                .withIds(machine.cluster.idPrintBits(), machine.cluster.manyIds());
         storage = machine.disk().open(process, machine.clock, this::escaped);
         this.node = new Node(
                 machine.cluster.cachesAreFull() ? settings.withCacheBytes(0) : settings,

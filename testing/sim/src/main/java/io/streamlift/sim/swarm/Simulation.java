@@ -70,6 +70,9 @@ public final class Simulation {
         if (seed % 2 == 0) {
             cluster.relayRegistryTraffic();
         }
+        if (seed % 3 == 1) {
+            cluster.countAsManyIds(2 << (seed % 7));
+        }
         if (seed % 5 == 3) {
             cluster.shortenIdPrints(4 + (int) (seed % 7));
         }
@@ -163,7 +166,10 @@ public final class Simulation {
         if (dice.chance(SHARE_WITH_SLOW_FLUSHES) && !hardships.rot() && canReplicateLargeAppends(cluster, mix)) {
             SlowFlushes.play(cluster, dice);
         }
-        vouches.breakOffACatchUpSometimes(operator);
+        boolean brokeOff = vouches.breakOffACatchUpSometimes(operator);
+        if (!brokeOff && !hardships.rot() && slowMachines.staySlowSometimes()) {
+            rageAndHeal.run();
+        }
     }
 
     private static boolean canReplicateLargeAppends(SimulatedCluster cluster, Mix mix) {
