@@ -7,23 +7,21 @@ import io.streamlift.client.BlockingClient;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.WaveStatus;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** Gives a command that starts or shows a wave {@code --watch}. */
 public final class Watch {
     private static final long POLL_MILLIS = 500;
-    private static final int POLLS_IN_RATE = 20;
+
+    /** A single status measures the rate for this long. */
+    private static final long MEASURING_MILLIS = 1_000;
 
     // Shows progress, and gives an exit code that says whether the wave was done. Off, because a wave can take hours.
     // Turn it on when a person or a script must wait for it. The gain was not measured. See
     // journal/bugs/wave-done-too-soon.md.
     @Option(names = "--watch", description = "Show progress until the wave ends. Interrupting leaves it running.")
     boolean enabled;
-
-    private record Sample(long nanos, long moved) {}
 
     public boolean isEnabled() {
         return enabled;
@@ -36,16 +34,30 @@ public final class Watch {
         }
     }
 
+    /** The same for a wave's status, for which a running wave's rate is measured even if it is not watched. */
+    int showStatus(Target target, long id, Output output) throws InterruptedException {
+        try (Session session = target.connect()) {
+            WaveStatus wave = session.wave(new AdminRequest.GetWave(id));
+            if (!enabled && wave.state() == WaveStatus.State.RUNNING) {
+                PresentRate rate = new PresentRate();
+                var _ = measure(wave, rate, session);
+                Thread.sleep(MEASURING_MILLIS);
+                wave = session.wave(new AdminRequest.GetWave(id));
+                if (!wave.hasEnded()) {
+                    WaveView view = measure(wave, rate, session);
+                    output.print(view, view.line());
+                    return 0;
+                }
+            }
+            return show(session, wave, output);
+        }
+    }
+
     public int show(Session session, WaveStatus first, Output output) throws InterruptedException {
         WaveStatus wave = first;
-        Deque<Sample> recent = new ArrayDeque<>();
+        PresentRate rate = new PresentRate();
         while (enabled && !wave.hasEnded()) {
-            Long moved = movedByWave(session).get(wave.id());
-            WaveView view = WaveView.of(
-                    wave,
-                    moved,
-                    appendsTo(wave, session),
-                    moved == null ? 0 : rate(recent, new Sample(System.nanoTime(), moved)));
+            WaveView view = measure(wave, rate, session);
             output.progress(view, view.line());
             Thread.sleep(POLL_MILLIS);
             wave = session.wave(new AdminRequest.GetWave(wave.id()));
@@ -70,9 +82,11 @@ public final class Watch {
                         .exceptionally(_ -> RegistryReply.WaveAppends.NONE));
     }
 
-    private static double rate(Deque<Sample> recent, Sample now) {
-        recent.addLast(now);
-        Sample then = recent.size() > POLLS_IN_RATE ? recent.removeFirst() : recent.getFirst();
-        return Math.max(0, now.moved - then.moved) * 1e9 / Math.max(1, now.nanos - then.nanos);
+    private static WaveView measure(WaveStatus wave, PresentRate rate, Session session) {
+        long nanos = System.nanoTime();
+        Long moved = movedByWave(session).get(wave.id());
+        double streamsPerSecond =
+                moved == null ? 0 : rate.after(new PresentRate.Sample(nanos, moved, wave.upgraded(), wave.counted()));
+        return WaveView.of(wave, moved, appendsTo(wave, session), streamsPerSecond);
     }
 }

@@ -142,7 +142,7 @@ public final class WaveCommand {
     @Command(header = "Show a wave's progress, rate and time left, and what holds it up.")
     int status(@Parameters(paramLabel = "ID") long id, @Mixin Watch watch, @Mixin Target target, @Mixin Output output)
             throws InterruptedException {
-        return watch.show(target, new AdminRequest.GetWave(id), output);
+        return watch.showStatus(target, id, output);
     }
 
     @Command(header = "List waves, oldest first.")

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param counted false while {@code selected} and {@code upgraded} are only of the streams that have been counted so far
  * @param moved how many of the {@code upgraded} it moved itself; null, like the rate, if it began under the first release
- * @param streamsPerSecond the average rate of those moves, or the recent one while it is being watched
+ * @param streamsPerSecond its present rate where that has been measured, and otherwise the average rate of those moves
+ * @param secondsLeft at its present rate; null if that has not been measured
  * @param shareOfAppends of the last seconds' appends to its streams, those whose streams have reached the goal; null if there are too few to tell
  */
 record WaveView(
@@ -36,11 +37,17 @@ record WaveView(
     private static final int BAR_WIDTH = 30;
 
     static WaveView of(WaveStatus wave, @Nullable Long moved, WaveAppends appends) {
-        return of(wave, moved, appends, moved == null ? 0 : moved / Math.max(0.001, secondsOf(wave)));
+        return of(wave, moved, appends, moved == null ? 0 : moved / Math.max(0.001, secondsOf(wave)), false);
     }
 
-    static WaveView of(WaveStatus wave, @Nullable Long moved, WaveAppends appends, double streamsPerSecond) {
-        boolean foreseeable = wave.state() == WaveStatus.State.RUNNING
+    static WaveView of(WaveStatus wave, @Nullable Long moved, WaveAppends appends, double presentRate) {
+        return of(wave, moved, appends, presentRate, true);
+    }
+
+    private static WaveView of(
+            WaveStatus wave, @Nullable Long moved, WaveAppends appends, double streamsPerSecond, boolean isPresent) {
+        boolean foreseeable = isPresent
+                && wave.state() == WaveStatus.State.RUNNING
                 && wave.counted()
                 && streamsPerSecond > 0
                 && !wave.obstacle().contains(WaveStatus.TAKEN_OVER);

@@ -85,6 +85,10 @@ final class ActiveFirst {
         return others;
     }
 
+    boolean isInFirstRound() {
+        return passed != null;
+    }
+
     /** Runs the task once the streams that have been given so far have had their turns. There must be some. */
     void afterRound(Runnable task) {
         awaitingRound.add(task);

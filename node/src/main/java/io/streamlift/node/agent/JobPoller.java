@@ -38,7 +38,7 @@ final class JobPoller {
      */
     private static final long REST_MILLIS = 160;
 
-    /** A page by name is a quarter as long as one of active streams, and must keep up with a large wave. */
+    /** A page by name is a quarter as long as one of active streams, and must keep up with a large wave once the first of those have been fetched. */
     private static final int RESTS_BY_NAME = 4;
 
     private static final long PAUSE_MILLIS = 300;
@@ -166,7 +166,7 @@ final class JobPoller {
                 active.afterRound(pageOut());
             }
             share(others, Precedence.USUAL, pageOut());
-            long restMillis = restMillis() / RESTS_BY_NAME;
+            long restMillis = restMillis() / (active.isInFirstRound() ? 1 : RESTS_BY_NAME);
             if (restMillis > 0) {
                 home.host.schedule(restMillis, this::pullWhenHungry);
             } else {

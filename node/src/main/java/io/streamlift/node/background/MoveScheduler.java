@@ -40,7 +40,7 @@ public final class MoveScheduler {
         USUAL
     }
 
-    /** A job asks for more streams once fewer of its own than this are waiting. */
+    /** A job asks for more streams once fewer of its own than this are waiting. Active ones do not count, or they would keep the idle ones out. */
     private static final int HUNGRY_BELOW = 4_096;
 
     /** Once this many wait for a node that lags, later ones are left for the next pass, and make room for other nodes' streams. */
@@ -184,13 +184,18 @@ public final class MoveScheduler {
         if (task.knownBytes() > 0) {
             shard.pacer.streamCosts().addKnown(task.knownBytes());
         }
-        waitingByJob.merge(task.job().id(), 1, Integer::sum);
+        if (!task.active()) {
+            waitingByJob.merge(task.job().id(), 1, Integer::sum);
+        }
         requestStart(route);
     }
 
     private void dequeued(MoveTask task) {
         if (task.knownBytes() > 0) {
             shard.pacer.streamCosts().removeKnown(task.knownBytes());
+        }
+        if (task.active()) {
+            return;
         }
         Integer waiting =
                 waitingByJob.merge(task.job().id(), -1, (count, less) -> count + less == 0 ? null : count + less);

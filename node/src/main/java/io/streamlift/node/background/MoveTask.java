@@ -23,7 +23,7 @@ record MoveTask(WorkItem item, Job job, long order, long knownBytes, Runnable do
         return order < 0;
     }
 
-    private boolean active() {
+    boolean active() {
         return !ahead() && order < FIRST_USUAL_ORDER;
     }
 

@@ -22,10 +22,12 @@ final class DelaySignal {
     private static final double DEVIATIONS = 4;
 
     /**
-     * The further margin where the host alone takes waits past {@link #MOST_NANOS}. The worst hosts then set the cluster's percentile.
-     * So this is much for a node that is only a little noisy, and little for one of those.
+     * Where the host alone takes waits past {@link #MOST_NANOS}, work may also double them, but add no more than this. The worst hosts
+     * then set the cluster's percentile, so they get the least in proportion.
      */
     private static final double NOISY_MARGIN_NANOS = 50_000_000;
+
+    private static final long LONG_NANOS = 15_000_000;
 
     /** In a step with fewer waits than this, each counts as one of this many. */
     private static final double FEW = 50;
@@ -68,12 +70,14 @@ final class DelaySignal {
     private int overRecent;
     private int overLimit;
     private int overSpare;
+    private int overLong;
 
     void observe(long nanos) {
         count++;
         overRecent += (double) nanos > recentNanos ? 1 : 0;
         overLimit += (double) nanos > limitNanos ? 1 : 0;
         overSpare += (double) nanos > spareNanos ? 1 : 0;
+        overLong += nanos > LONG_NANOS ? 1 : 0;
     }
 
     /** How many there have been in this step. */
@@ -86,10 +90,16 @@ final class DelaySignal {
         return MARGIN_SHARE * (Math.max(restingNanos, baselineNanos) + deviationNanos) > MARGIN_NANOS;
     }
 
+    /** Forgets the noise if most of this step's waits were long, as they are not when a machine only stalls now and then. */
+    void ruleOutNoiseIfMostAreLong() {
+        deviationNanos = 2 * overLong > count ? 0 : deviationNanos;
+    }
+
     /** Judges the waits since the last call. From now on both limits are at least {@code leastNanos}. */
     Late step(Cause cause, double leastNanos) {
         double all = Math.max(FEW, count);
         Late late = new Late(overLimit / all, overSpare / all);
+        double limitForNoise = limitForNoise();
         if (count > 0) {
             recentNanos *= 1 + TRACKING_GAIN * (Math.min(overRecent / all, MOST_TRACKED_SHARE) - 0.01 * count / all);
             learn(cause);
@@ -98,19 +108,20 @@ final class DelaySignal {
         double limit =
                 Math.max(restingNanos + marginAbove(restingNanos), baselineNanos + marginAbove(baselineNanos) / 2);
         limit = Math.min(limit, baselineNanos + marginAbove(baselineNanos));
-        limitNanos = Math.max(leastNanos, Math.max(limit, limitForNoise()));
+        limitNanos = Math.max(leastNanos, Math.max(limit, limitForNoise));
         spareNanos = Math.max(leastNanos, Math.min(limitNanos, restingNanos + SPARE_SHARE * marginAbove(restingNanos)));
         count = 0;
         overRecent = 0;
         overLimit = 0;
         overSpare = 0;
+        overLong = 0;
         return late;
     }
 
     private double limitForNoise() {
         double swing = DEVIATIONS * deviationNanos;
         boolean isNoisy = swing > marginAbove(baselineNanos) && baselineNanos + swing > MOST_NANOS;
-        return baselineNanos + swing + (isNoisy ? NOISY_MARGIN_NANOS : 0);
+        return baselineNanos + swing + (isNoisy ? Math.min(baselineNanos, NOISY_MARGIN_NANOS) : 0);
     }
 
     private static double marginAbove(double nanos) {

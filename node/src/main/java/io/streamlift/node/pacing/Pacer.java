@@ -270,8 +270,13 @@ public final class Pacer {
         return (long) (isYielding() ? NEXT_TO_NOTHING : isThrottled() ? Math.min(TRICKLE, pace.rate()) : pace.rate());
     }
 
+    /** Whether a wave's copy is denied the bytes that its stream's appends would earn it, which no budget limits. */
+    public boolean withholdsAllowance() {
+        return isYielding() || (budgets.isPaced() && pace.isUnderLoad() && waves.easedShare() < 1);
+    }
+
     /** Whether the node holds its clients back, so that only repairs may copy history. */
-    public boolean isYielding() {
+    private boolean isYielding() {
         return overloadedMillis > 0 && overloadedMillis <= MOST_YIELD_MILLIS;
     }
 

@@ -218,6 +218,7 @@ public final class RateController {
     private Late judgeWaits(Cause cause) {
         stepsSinceAppend = appends.waits() > 0 ? 0 : Math.min(IDLE_STEPS, stepsSinceAppend + 1);
         double leastNanos = stepsSinceAppend < IDLE_STEPS ? 0 : UNWATCHED_NANOS;
+        flushes.ruleOutNoiseIfMostAreLong();
         return appends.step(cause, 0).max(flushes.step(cause, leastNanos)).max(loop.step(cause, leastNanos));
     }
 

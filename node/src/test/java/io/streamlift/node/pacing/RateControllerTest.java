@@ -208,6 +208,42 @@ class RateControllerTest {
     }
 
     @Test
+    void stallsThatItsWorkCausesHoldItBackHoweverOftenTheHostStalls() {
+        aimAt(12 * MIB);
+        DoubleUnaryOperator stalls =
+                rate -> random.nextDouble() < 0.08 ? 20 : rate > 8 * MIB && random.nextDouble() < 0.5 ? 400 : 2;
+        run(60, false, stalls);
+        run(10, true, stalls);
+
+        assertThat(run(120, true, stalls)).allMatch(rate -> rate < 10 * MIB);
+    }
+
+    @Test
+    void aHostWhoseStallsAreShortDoesNotHoldItBelowItsAim() {
+        timing = Timing.APPEND_DURATION;
+        aimAt(12 * MIB);
+        double[] longest = {8};
+        DoubleUnaryOperator host = _ -> {
+            longest[0] = random.nextInt(1_000) == 0 ? random.nextDouble(4, 12) : longest[0];
+            return 2 + (random.nextDouble() < 0.2 ? random.nextDouble(longest[0]) : 0);
+        };
+        run(60, false, host);
+
+        assertThat(run(120, true, host)).filteredOn(rate -> rate < 12 * MIB).hasSizeLessThan(240);
+        assertThat(pace.hasWideMargin()).isTrue();
+    }
+
+    @Test
+    void aQuietMachineHasNoWideMarginSoonAfterAColdStart() {
+        timing = Timing.APPEND_DURATION;
+        waitsPerTick = 80;
+        run(8, false, _ -> 50 * random.nextDouble());
+        run(26, false, _ -> 1 + 2.5 * random.nextDouble());
+
+        assertThat(pace.hasWideMargin()).isFalse();
+    }
+
+    @Test
     void storageThatFallsBehindLowersItOnANoisyHostToo() {
         aimAt(12 * MIB);
         run(60, false, noisyHost());

@@ -20,6 +20,8 @@ class WavePaceTest {
     private static final long USUAL_MILLIS = 225_000;
     private static final double MIB = 1 << 20;
 
+    private static final double AIM_SECONDS = WavePace.AIM_MILLIS / 1e3;
+
     private final WavePace pace = new WavePace();
     private final ArrayDeque<Long> active = new ArrayDeque<>();
     private final ArrayDeque<Long> idle = new ArrayDeque<>();
@@ -27,6 +29,7 @@ class WavePaceTest {
     private double busyBytes;
     private long busyEndedMillis;
     private long stalledUntilMillis;
+    private boolean quick;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
@@ -61,18 +64,29 @@ class WavePaceTest {
 
         play(WavePace.Rates::aim);
 
-        assertThat(ratesBySecond).allMatch(rate -> rate < 1.2 * (36_500.0 * Pacer.START_COST + 500 * 300_000) / 112);
+        assertThat(ratesBySecond)
+                .allMatch(rate -> rate < 1.2 * (36_500.0 * Pacer.START_COST + 500 * 300_000) / AIM_SECONDS);
     }
 
     @Test
-    void aHotStreamIsCopiedInTheFirstFifth() {
+    void aHotStreamIsCopiedInTheFirstHalfAndInNoBurst() {
         add(idle, 36_000, () -> 16_000);
         busyBytes = 700 * MIB;
 
         long millis = play(WavePace.Rates::aim);
 
         assertThat(millis).isLessThan(115_000);
-        assertThat(busyEndedMillis).isBetween(10_000L, millis / 5);
+        assertThat(busyEndedMillis).isBetween(10_000L, millis / 2);
+        assertThat(ratesBySecond)
+                .allMatch(rate -> rate < 1.3 * (700 * MIB + 36_000.0 * (Pacer.START_COST + 16_000)) / AIM_SECONDS);
+    }
+
+    @Test
+    void aNodeWithAWideMarginEndsInSeventySeconds() {
+        add(idle, 36_000, () -> 16_000);
+        quick = true;
+
+        assertThat(play(WavePace.Rates::aim)).isBetween(60_000L, 70_000L);
     }
 
     @Test
@@ -82,7 +96,7 @@ class WavePaceTest {
 
         play(WavePace.Rates::aim);
 
-        assertThat(ratesBySecond).allMatch(rate -> rate < 1.55 * 36_000 * (Pacer.START_COST + 16_000) / 112);
+        assertThat(ratesBySecond).allMatch(rate -> rate < 1.3 * 36_000 * (Pacer.START_COST + 16_000) / AIM_SECONDS);
     }
 
     @ParameterizedTest
@@ -126,13 +140,13 @@ class WavePaceTest {
             long millisLeft = Math.max(STEP_MILLIS, USUAL_MILLIS - millis);
             var usual = new WaveOutlook.Goal(left * 1e3 / (double) millisLeft, millisLeft);
             pace.expect(new WaveOutlook(left, millis, usual, new WaveOutlook.Goal(0, 0)));
-            WavePace.Rates rates = pace.rates(new LongCopies.Left(busyBytes, busyBytes, 0), false);
+            WavePace.Rates rates = pace.rates(new LongCopies.Left(busyBytes, busyBytes, 0), quick);
             double rate = millis < stalledUntilMillis ? 0 : allowed.applyAsDouble(rates);
             if (millis % 1_000 == 0) {
                 ratesBySecond.add(rate);
             }
             double work = rate * STEP_MILLIS / 1e3;
-            double copied = Math.min(busyBytes, work * 8 / 9);
+            double copied = Math.min(busyBytes, work * 4 / 5);
             busyBytes -= copied;
             busyEndedMillis = copied > 0 ? millis : busyEndedMillis;
             pace.spent(copied);

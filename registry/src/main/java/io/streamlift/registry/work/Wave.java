@@ -211,12 +211,14 @@ public final class Wave {
     }
 
     /**
-     * The time within which nodes should move what is left, or 0 if there is no deadline. It leaves a fifth in hand, and never falls
-     * so low that a wave which was paused past its deadline floods the cluster.
+     * The time within which nodes should move what is left, or 0 if there is no deadline. It leaves a fifth in hand. The last streams
+     * are then given a small part of that fifth, and a wave which was paused past its deadline enough not to flood the cluster.
      */
     long millisLeft(long wallMillis) {
         long whole = spec.finishInMillis();
-        return whole == 0 ? 0 : Math.clamp(startedMillis + whole * 4 / 5 - wallMillis, Math.ceilDiv(whole, 20), whole);
+        long untilDeadline = startedMillis + whole - wallMillis;
+        long least = Math.ceilDiv(whole, untilDeadline > 0 ? 60 : 20);
+        return whole == 0 ? 0 : Math.clamp(untilDeadline - Math.ceilDiv(whole, 5), least, whole);
     }
 
     /** Whether the sweep has yet to come to the stream, and will find it if its row stays as it is. */

@@ -24,7 +24,7 @@ class ActiveFirstTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(59, "a", "b", "c");
 
     @Test
-    void activeStreamsGoBeforeIdleOnesWhateverTheirNamesAndTheBusiestGoFirst() {
+    void activeStreamsGoBesideIdleOnesButAheadWhateverTheirNamesAndTheBusiestGoFirst() {
         List<SimStream> idle = idle(written("chat/a", IDLE));
         List<SimStream> quiet = written("chat/y", 600);
         List<SimStream> busy = written("chat/z", 6);
@@ -36,8 +36,8 @@ class ActiveFirstTest {
         long wave = startSlowWave();
         cluster.runUntil(() -> countBegun(busy) == busy.size());
         assertThat(countBegun(quiet)).isLessThan(quiet.size() / 2);
-        cluster.runUntil(() -> countMoved(quiet) == quiet.size());
-        assertThat(countMoved(idle)).isLessThan(IDLE / 10);
+        cluster.runUntil(() -> countMoved(quiet) >= quiet.size() / 2);
+        assertThat(countMoved(idle)).isBetween(IDLE / 5L, IDLE / 2L);
 
         cluster.registry().administer(new AdminRequest.SetWaveCap(wave, 0));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
