@@ -15,7 +15,7 @@ inline resign(n) {
     :: leads(n, k) ->
        if :: !mayPromote(k) -> ballot[k].reliedOn = 0 :: else fi;
        ballot[k].synced = ballot[k].mark && !isJoint(k) && maySync(k) && (!has(ROLLBACK, n) || disk[n].epoch >= planOf(k));
-       ballot[k].live = false; ballot[k].won = false; ballot[k].commit = 0;
+       ballot[k].live = false; ballot[k].won = false; ballot[k].commit = 0; ballot[k].owed = 0;
        ballot[k].votes = 0; ballot[k].best = 0; ballot[k].source = 0; forgetExpiryAcks(k);
        for (j : 0 .. N - 1) { ballot[k].match[j] = 0; ballot[k].needs[j] = 0 }
     :: else
@@ -86,6 +86,11 @@ inline advanceCommit(b) {
     fi
   };
   if :: LOCAL_READS -> ballot[b].told = ballot[b].commit :: else fi;
+  if
+  :: owesWhatItAcks(b) && ballot[b].match[OLD] > ballot[b].owed ->
+     ballot[b].owed = (ballot[b].match[OLD] < ballot[b].commit -> ballot[b].match[OLD] : ballot[b].commit)
+  :: else
+  fi;
   for (i : 0 .. N - 1) {          /* answers that can no longer matter are forgotten, to save states */
     if :: ballot[b].match[i] <= ballot[b].commit -> ballot[b].match[i] = 0; ballot[b].needs[i] = 0 :: else fi
   };

@@ -7,7 +7,7 @@ inline plan() {
 }
 
 inline settle(promoting) {
-  for (i : 1 .. BALLOTS) { ballot[i].reliedOn = 0 };
+  for (i : 1 .. BALLOTS) { ballot[i].reliedOn = 0; ballot[i].owed = 0 };
   quorum[epoch + 1] = (promoting -> next(epoch) : quorum[epoch]); epoch++;
   printf("> the registry settles: epoch %d, quorum set %d\n", epoch, quorum[epoch])
 }

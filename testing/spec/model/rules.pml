@@ -6,7 +6,7 @@ mtype = {
   ASKS_BEFORE_PROMISING, COMMITS_INHERITED, READS_PAST_COMMIT, READS_BEFORE_TAIL,
   SYNC_NODE_KEEPS_COPY, ABORTS_UNASKED, RESUMES_OLD_PLAN, PLAN_UNWITNESSED,
   NO_JOINT, PROMOTES_EARLY, JOINT_SKIPS_OLD, JOINT_SKIPS_NEW, JOINT_READS_LOCALLY, NO_TOMBSTONE,
-  PROMOTES_UNPROVEN_OWNER, PROMOTES_ON_MARK_ALONE, HEIR_RESUMES_OLD_PLAN, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
+  PROMOTES_UNPROVEN_OWNER, PROMOTES_ON_MARK_ALONE, FORGETS_WHAT_IS_OWED, HEIR_RESUMES_OLD_PLAN, NO_BOOT_CHECK, NEXT_UNWITNESSED, OLD_UNWITNESSED,
   VOTES_IGNORE_NEEDS, ACKS_IGNORE_NEEDS, READS_IGNORE_NEEDS,
   PROOF_BY_MAJORITY, PROOF_TO_COMMIT_POINT, NEEDS_ONE_DEEP, AGREES_WITH_UNSURE_PEER,
   COMPARES_POINTS_ONLY, COMPARES_PROMISES_ONLY, JOINT_COMPARES_EQUAL, REPORTS_FLUSHED_ONLY,
@@ -130,9 +130,11 @@ inline carries(b, trusting, skippingOld, skippingNew) {
  * quorum must be proven first, because afterwards nobody is left for it to wait for. */
 #define fitToOwn(n) (next(epoch) != bit(n) || !needsOf(n) || broken(PROMOTES_UNPROVEN_OWNER))
 /* A member that has restarted may have lost what its past boot acked, and found nothing to doubt in peers that had yet to hear
- * of the ballot. So it counts only once it holds all that those acks have committed, and they can commit no more. */
+ * of the ballot. So it counts only once it holds all that those acks have committed, and they can commit no more. What others
+ * commit without it is not owed. The code asks for a little more: all that was committed when it dropped those acks. */
 #define outgrewPastBoot(b, n, held) \
-  (n != OLD || backup != RESTORED || (held >= ballot[b].commit && held >= ballot[b].match[n]) || broken(PROMOTES_ON_MARK_ALONE))
+  (n != OLD || backup != RESTORED || (held >= ballot[b].owed && held >= ballot[b].match[n]) || broken(PROMOTES_ON_MARK_ALONE))
+#define owesWhatItAcks(b) (ROLLBACK && (backup == TAKEN || backup == RESTORED) && promotes(b) && has(next(epoch), OLD) && !broken(FORGETS_WHAT_IS_OWED))
 #define mayDropPastAcks(b) (backup == RESTORED && promotes(b) && ballot[b].match[OLD] > disk[OLD].log.length)
 #define promotes(b) (epochOf(b) == epoch && isMoving(epoch) && (isJoint(b) || broken(NO_JOINT)))
 #define ackWitnessed(n) (heartbeatsCommit(n) || (has(next(epoch), n) -> broken(NEXT_UNWITNESSED) : broken(OLD_UNWITNESSED)))

@@ -30,6 +30,7 @@ typedef Ballot {
   byte mark, commit;              /* as lengths of the log */
   byte told;                      /* the commit point that its messages carry */
   byte match[N], needs[N];        /* each node's best answer, and who must be in the same round for it to count */
+  byte owed;                      /* how much the answers of the ROLLBACK node may have committed */
   byte reliedOn;                  /* whose acks a promotion would witness */
 #if EXPIRY
   bool expires; byte sentWithout; /* its messages carry the expiry, but for those that left while its log was no longer than this */

@@ -19,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  *   WITNESSING  the registry learns that this disk has the plan, so that no rollback can forget it unnoticed
  *   SYNCING     the sync nodes are sent history, then the live tail; a copy that is to stand alone is verified
- *   JOINT       a joint ballot is won, its mark committed, and every member of next catches up with it
+ *   JOINT       a joint ballot is won, its mark committed, and every member of next holds it
  *   PROMOTING   the registry is asked to install next
  *   ABORTING    from any phase: it is asked to keep the old quorum instead
  * </pre>
  *
  * Only a new epoch ends a joint ballot. If the registry does not answer it is asked again, and the stream goes on
- * under both quorums meanwhile. A joint ballot that lingers holds its commit point still for a while, so that the slowest
- * member of a hot stream can reach it.
+ * under both quorums meanwhile.
  *
  * <p>Most streams are so short that the whole log costs no more than the mark. A lone owner skips their syncing, and
  * sends the two together.
@@ -159,7 +158,6 @@ public final class Move {
             abortSlowJoint(term);
         }
         if (phase == Phase.JOINT && isReadyToPromote(term) && !isOnProbation()) {
-            term.holdCommits(false);
             decide(
                     Phase.PROMOTING,
                     new RecordChange.Promote(
@@ -214,11 +212,6 @@ public final class Move {
         if (timing.isTakingTooLong(jointMillis, clientWaitMillis)) {
             abortSlowJoint(term);
         }
-        if (term != null) {
-            boolean hold = mustHoldCommits(term, NodeList.NOBODY);
-            shard.stats.add(Stat.MOVES_HELD_COMMITS, hold ? 1 : 0);
-            term.holdCommits(hold);
-        }
         ask();
     }
 
@@ -247,29 +240,6 @@ public final class Move {
 
     public boolean isFromLoneOwner() {
         return plan.factor() == 1;
-    }
-
-    /**
-     * A move has one hold, which begins only when every member could catch up before it ends.
-     *
-     * @param answering the member whose answer has just come, and whose next flush is therefore beginning; or nobody
-     */
-    private boolean mustHoldCommits(LeaderTerm term, int answering) {
-        if (phase != Phase.JOINT || !timing.isLingering() || !term.hasCommittedMark() || isReadyToPromote(term)) {
-            return false;
-        }
-        if (!timing.hasBegunHold()
-                && plan.next()
-                        .all(node -> term.members().isCaughtUp(node) || mayCatchUpInAHold(term, node, answering))) {
-            timing.beginHold();
-        }
-        return timing.isHolding();
-    }
-
-    /** This node sends itself no answers, so any moment may be its best. */
-    private boolean mayCatchUpInAHold(LeaderTerm term, int node, int answering) {
-        long flushingMillis = answering == NodeList.NOBODY ? 0 : term.members().stalledMillis(node);
-        return timing.mayCatchUpInAHold(node, node == answering || node == shard.self(), flushingMillis);
     }
 
     private boolean isReadyToPromote(LeaderTerm term) {
@@ -343,10 +313,6 @@ public final class Move {
     public void acked(int node, LeaderTerm term) {
         if (phase == Phase.JOINT && !plan.quorum().contains(node)) {
             probation.answered(node, term.members().stalledMillis(node));
-        }
-        // The next tick would be too late for a member that has time for only one flush.
-        if (phase == Phase.JOINT && !mayCatchUpInAHold(term, node, NodeList.NOBODY) && mustHoldCommits(term, node)) {
-            term.holdCommits(true);
         }
     }
 

@@ -31,12 +31,6 @@ final class MoveTiming {
 
     private static final long SYNC_STALL_MILLIS = 10_000;
 
-    private static final long HOLD_AFTER_MILLIS = 100;
-    private static final long HOLD_MILLIS = 200;
-
-    /** Ends a hold before the first append that it keeps waiting times out. */
-    private static final long LONGEST_HOLD_MILLIS = LONGEST_CLIENT_STALL_MILLIS - 100;
-
     /** An answer time counts the flush under way and the write's own. At best, a write waits only for its own. */
     private static final int FLUSHES_PER_ANSWER = 2;
 
@@ -75,7 +69,6 @@ final class MoveTiming {
 
     private long jointSinceMillis;
     private long clientSinceMillis = Long.MAX_VALUE;
-    private long heldSinceMillis = Long.MAX_VALUE;
     private long firstSyncedMillis = Long.MAX_VALUE;
     private long allHadRoomMillis;
     private long verifyAgainMillis = Long.MIN_VALUE;
@@ -167,40 +160,6 @@ final class MoveTiming {
     /** A stream that has been turned back often enough for its targets to be blamed has no better ones. */
     boolean hasNoBetterTargets() {
         return conditions.setbacks() > SETBACKS_BEFORE_BLAME;
-    }
-
-    /** Whether the joint ballot has lasted long enough for its commit point to be held still. */
-    boolean isLingering() {
-        return jointMillis() >= HOLD_AFTER_MILLIS;
-    }
-
-    /**
-     * Whether the member could reach a commit point that was held from now on. It needs the rest of the flush that began with
-     * its last answer, and one more.
-     *
-     * @param isAtItsBest whether that flush is only beginning
-     * @param flushingMillis how long it has taken so far, or 0 if that is not known
-     */
-    boolean mayCatchUpInAHold(int node, boolean isAtItsBest, long flushingMillis) {
-        long commitMillis = Math.max(conditions.majorityAnswerMillis(quorum), conditions.majorityAnswerMillis(next));
-        long lagMillis = conditions.answerMillis(node) - commitMillis;
-        long bestMillis = lagMillis / FLUSHES_PER_ANSWER;
-        return (isAtItsBest ? bestMillis : Math.max(bestMillis, lagMillis - flushingMillis)) < LONGEST_HOLD_MILLIS;
-    }
-
-    /** Whether the move's one hold has begun. It may be over. */
-    boolean hasBegunHold() {
-        return heldSinceMillis <= conditions.nowMillis();
-    }
-
-    void beginHold() {
-        heldSinceMillis = conditions.nowMillis();
-    }
-
-    boolean isHolding() {
-        return hasBegunHold()
-                && conditions.nowMillis() - heldSinceMillis
-                        < Math.min(LONGEST_HOLD_MILLIS, HOLD_MILLIS + mostExcusedMillis());
     }
 
     boolean mayAskToVerify() {

@@ -68,7 +68,6 @@ public final class LeaderTerm implements Commits.Log {
     private long wantedRound;
     private long confirmedRound;
     private boolean pumpDeferred;
-    private boolean holdingCommits;
     private boolean syncIsUrgent;
     private boolean over;
 
@@ -161,7 +160,6 @@ public final class LeaderTerm implements Commits.Log {
     /** Takes note that this node's own copy counts up to there. */
     public void holds(long end) {
         own.held = Math.max(own.held, end);
-        own.caughtUp |= end >= committed;
         advance();
     }
 
@@ -241,7 +239,6 @@ public final class LeaderTerm implements Commits.Log {
             Progress member = logSender.member;
             if (ack.held().ballot().equals(ballot)) {
                 member.held = Math.max(member.held, ack.held().position());
-                member.caughtUp |= member.held >= committed;
             }
             logSender.acked(ack.round(), ack.held());
             advance();
@@ -263,7 +260,7 @@ public final class LeaderTerm implements Commits.Log {
         }
         Progress member = logSender.member;
         if (sender.boot() > member.boot) {
-            member.rebooted(sender.boot());
+            member.rebooted(sender.boot(), committed);
         }
         member.round = Math.max(member.round, answeredRound);
         member.journalPosition = Math.max(member.journalPosition, sender.journalPosition());
@@ -289,7 +286,7 @@ public final class LeaderTerm implements Commits.Log {
         }
         noteNeeds(own, shard.membership.requiredPeers(replica.state()));
         if (JointRule.admit(shard, replica, ballot)) {
-            advanceCommit();
+            Commits.raise(this, members.commitPoint(committed));
             for (Progress member : members.all) {
                 long candidate = Math.min(member.round, wantedRound);
                 if (candidate > confirmedRound && members.voters.carries(members.accepting(candidate))) {
@@ -304,12 +301,6 @@ public final class LeaderTerm implements Commits.Log {
             shard.replicas.markInSync(replica);
         }
         listener.progressed();
-    }
-
-    private void advanceCommit() {
-        if (!holdingCommits) {
-            Commits.raise(this, members.commitPoint(committed));
-        }
     }
 
     @Override
@@ -431,14 +422,6 @@ public final class LeaderTerm implements Commits.Log {
     /** Whether the members that hold the mark, in their present boots, carry the ballot. */
     public boolean isMarkHeld() {
         return hasCommittedMark() && members.voters.carries(members.holding(0));
-    }
-
-    /** Keeps the commit point still, so that the slowest member of a hot stream can reach it. */
-    public void holdCommits(boolean hold) {
-        if (holdingCommits != hold) {
-            holdingCommits = hold;
-            pumpSoon();
-        }
     }
 
     void pumpSoon() {

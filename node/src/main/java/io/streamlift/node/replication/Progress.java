@@ -18,8 +18,8 @@ final class Progress {
     /** Where its journal was when it last answered, in that boot. A disk that was put back may end earlier in the next. */
     long journalPosition;
 
-    /** Whether, in this boot, it has held the mark and all that was committed at that moment. */
-    boolean caughtUp;
+    /** What was committed when it was last found to have restarted. Answers from its earlier boots cannot have committed more. */
+    private long owed;
 
     /** For an unproven member, the round that can prove it, or 0; and the end of the log when that round began. */
     long proofRound;
@@ -33,12 +33,17 @@ final class Progress {
         this.node = node;
     }
 
+    /** P5: whether, in this boot, it holds the mark and all that was committed on its word. */
+    boolean isCaughtUp() {
+        return held >= owed;
+    }
+
     /** Forgets all that the member said before it restarted. */
-    void rebooted(int newBoot) {
+    void rebooted(int newBoot, long committed) {
+        owed = held == BEFORE_MARK ? owed : Math.max(owed, committed);
         boot = newBoot;
         journalPosition = 0;
         held = BEFORE_MARK;
-        caughtUp = false;
         proofRound = 0;
         vouched = false;
     }

@@ -83,10 +83,10 @@ public final class ProgressTracker {
         return logSender == null ? 0 : logSender.stalledMillis();
     }
 
-    /** Whether the member has, in its present boot, held the mark and all that was committed at that moment. */
+    /** See {@link Progress#isCaughtUp}. */
     public boolean isCaughtUp(int node) {
         LogSender logSender = shipperTo(node);
-        return logSender == null ? node == own.node && own.caughtUp : logSender.member.caughtUp;
+        return logSender == null ? node == own.node && own.isCaughtUp() : logSender.member.isCaughtUp();
     }
 
     /** Whether the member's latest answer was that of a proven replica. */

@@ -117,36 +117,6 @@ class MoveTimingTest {
     }
 
     @Test
-    void aLingeringJointBallotHoldsItsCommitsOnce() {
-        timing.wentJoint();
-        assertThat(waitUntil(timing::isLingering)).isEqualTo(100);
-        assertThat(timing.isHolding()).isFalse();
-
-        timing.beginHold();
-        assertThat(waitUntil(() -> !timing.isHolding())).isEqualTo(200);
-        assertThat(timing.hasBegunHold()).isTrue();
-    }
-
-    @Test
-    void aHoldForASlowTargetEndsBeforeAnAppendTimesOut() {
-        conditions.avoided = NodeList.of(TARGET);
-        conditions.answerMillis[TARGET] = 5_000;
-        timing.beginHold();
-        assertThat(waitUntil(() -> !timing.isHolding())).isEqualTo(Call.DEADLINE_MILLIS - 200);
-    }
-
-    @Test
-    void aMemberWithTimeForOneFlushCatchesUpOnlyIfTheHoldIsWellTimed() {
-        conditions.answerMillis[TARGET] = 2_000;
-        assertThat(timing.mayCatchUpInAHold(TARGET, true, 0)).isTrue();
-        assertThat(timing.mayCatchUpInAHold(TARGET, false, 100)).isFalse();
-        assertThat(timing.mayCatchUpInAHold(TARGET, false, 900)).isTrue();
-
-        conditions.answerMillis[TARGET] = 3_000;
-        assertThat(timing.mayCatchUpInAHold(TARGET, true, 0)).isFalse();
-    }
-
-    @Test
     void onlyALongStreamThatNeedsNoRepairWaitsToGoJoint() {
         assertThat(timing.isSteady(false, true)).isFalse();
         conditions.nowMillis += 5_000;

@@ -51,15 +51,15 @@ class SlowTargetTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1_500, 2_000})
-    void appendsAreNotHeldForANewMemberThatCannotCatchUp(int flushMillis) {
+    @ValueSource(ints = {400, 1_500, 2_000})
+    void itMovesWithNoAppendHeldForANewMemberThatNeverReachesTheCommitPoint(int flushMillis) {
         slowFlushesOf("c", flushMillis);
 
         long wave = runWaveOnto("a", "b", "c");
 
-        requireAppendsTookUnder(500);
+        assertThat(stream.quorum()).hasSize(3);
+        requireAppendsTookUnder(100);
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
-        assertThat(stream.quorum()).as("once its writer has paused").hasSize(3);
     }
 
     @Test
@@ -69,6 +69,7 @@ class SlowTargetTest {
 
         runWaveOnto("a", "c", "d");
 
+        assertThat(stream.quorum()).containsExactlyInAnyOrder("a", "c", "d");
         requireAppendsTookUnder(500);
     }
 
@@ -118,7 +119,7 @@ class SlowTargetTest {
     void theWaveNamesTheSlowNode() {
         slowFlushesOf("c", 1_500);
 
-        long wave = runWaveOnto("a", "b", "c");
+        long wave = runWaveOnto("a", "c");
 
         for (int i = 0; i < 30; i++) {
             assertThat(cluster.wave(wave).obstacle())
