@@ -18,7 +18,7 @@ No commit is held in the last case. Its delays come at about the time of the abo
 
 **What remains.** With flushes of over 1.3 s, a stream moves only in a pause of its appends. A member is caught up when it holds all that is committed, so some append must wait for a whole flush of it. Promoting with only a majority of the new quorum caught up would end that, but it changes the rule of promotion, and was not tried. The wave does not name a node that is only far away, since no node reports that.
 
-**Tests.** `SlowTargetTest`, and `SlowTargetIssues` for what remains.
+**Test.** `SlowTargetTest`. What remained has [since been fixed](written-stream-never-moves-beside-a-slow-disk.md).
 
 **Cost.** The moves that used to succeed only by holding appends for longer now wait, as in the last case.
 
