@@ -106,7 +106,8 @@ public final class RunNodeCommand implements Callable<Integer> {
     // load, as in tests. See journal/warming-up.md.
     @Option(
             names = "--no-warm-up",
-            description = "Save the few seconds of one core that it takes to prepare the JVM for a first wave.")
+            description =
+                    "Save the 10 to 20 seconds of processor time that it takes to prepare the JVM for a first wave.")
     boolean noWarmUp;
 
     @Mixin

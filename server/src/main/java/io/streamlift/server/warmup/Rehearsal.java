@@ -26,6 +26,17 @@ import java.util.stream.IntStream;
  */
 public final class Rehearsal {
     private static final int STREAMS = 120;
+    private static final Selection IN_USE = Selection.ofPrefix("rehearsal/");
+
+    /** The optimizing compiler takes a method up after 5,000 calls, and a move calls most of its own once. */
+    private static final int IDLE_STREAMS = 8_000;
+
+    /** Those take about 130 MiB and several seconds, which a node with less heap or with one core cannot spare. */
+    private static final long HEAP_FOR_IDLE_STREAMS = 2L << 30;
+
+    private static final int IDLE_STREAMS_PER_STEP = 32;
+    private static final String IDLE_TO_GROW = "idle/grow/";
+    private static final String IDLE_TO_MOVE = "idle/move/";
     private static final int STEP_MILLIS = 4;
 
     /** In the rehearsal's own time. A bug must not keep a core busy for good. */
@@ -50,20 +61,33 @@ public final class Rehearsal {
         client = new MemoryClient(time, nodes);
     }
 
-    /** Takes a few seconds of one core, and runs {@code giveWay} between steps. Returns the sums of the nodes' metrics. */
+    /** Takes five to ten seconds of one core, and runs {@code giveWay} between steps. Returns the sums of the nodes' metrics. */
     public static Map<String, Long> play(Runnable giveWay) {
+        Runtime jvm = Runtime.getRuntime();
+        return play(
+                giveWay, jvm.maxMemory() >= HEAP_FOR_IDLE_STREAMS && jvm.availableProcessors() > 1 ? IDLE_STREAMS : 0);
+    }
+
+    static Map<String, Long> play(Runnable giveWay, int idleStreams) {
         giveWay.run();
         Rehearsal rehearsal = new Rehearsal(giveWay);
-        rehearsal.begin();
-        rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3));
-        rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("c", "d", "e")));
+        rehearsal.begin(idleStreams);
+        rehearsal.wave(WaveSpec.of(IN_USE, 3));
+        rehearsal.wave(WaveSpec.of(IN_USE, 3).withOnto(List.of("c", "d", "e")));
         rehearsal.failOver("c");
-        rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 1).withOnto(List.of("a", "b")));
-        rehearsal.wave(WaveSpec.of(Selection.EVERYTHING, 3).withOnto(List.of("c", "d", "e")));
+        rehearsal.wave(WaveSpec.of(IN_USE, 1).withOnto(List.of("a", "b")));
+        rehearsal.wave(WaveSpec.of(IN_USE, 3).withOnto(List.of("c", "d", "e")));
+        // These come last, so that the code is optimized only once it has taken all its branches.
+        if (idleStreams > 0) {
+            rehearsal.wave(WaveSpec.of(Selection.ofPrefix(IDLE_TO_MOVE), 3)
+                    .withOnto(List.of("c", "d", "e"))
+                    .withFinishIn(1_000));
+            rehearsal.wave(WaveSpec.of(Selection.ofPrefix(IDLE_TO_GROW), 3).withFinishIn(3_000));
+        }
         return rehearsal.metrics();
     }
 
-    private void begin() {
+    private void begin(int idleStreams) {
         for (int number = 0; number < STREAMS; number++) {
             long before = client.acknowledgedAppends();
             client.append(streams.get(number), Request.ANY_POSITION, number % 20 == 0 ? 200_000 : number % 3 * 700);
@@ -72,8 +96,15 @@ public final class Rehearsal {
                 client.subscribe(streams.get(number));
             }
         }
-        // Long enough for all of that to be sealed.
-        repeatFor(11_000, this::idle);
+        for (int number = 0; number < idleStreams; number++) {
+            StreamName stream = StreamName.of((number % 5 == 0 ? IDLE_TO_MOVE : IDLE_TO_GROW) + number);
+            client.append(stream, Request.ANY_POSITION, number % 101 == 0 ? 20_000 : number % 3 * 550);
+            if (number % IDLE_STREAMS_PER_STEP == 0) {
+                idle();
+            }
+        }
+        // Long enough for all of that to be sealed, and for those to count as idle.
+        repeatFor(idleStreams > 0 ? 21_000 : 11_000, this::idle);
     }
 
     private void wave(WaveSpec spec) {

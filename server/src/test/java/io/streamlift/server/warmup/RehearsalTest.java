@@ -9,8 +9,9 @@ import org.junit.jupiter.api.Test;
 class RehearsalTest {
     @Test
     void itReachesWhatAWaveAndAFailoverNeed() {
-        Map<String, Long> reached = Rehearsal.play(() -> {});
+        Map<String, Long> reached = Rehearsal.play(() -> {}, 200);
 
+        assertThat(reached.get("first_terms_total")).isGreaterThan(200);
         assertThat(List.of(
                         "moves_promoted_total",
                         "imported_bytes_total",
