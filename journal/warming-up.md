@@ -58,3 +58,7 @@ The rehearsal leaves out the server's and the disk's classes, so a loop still re
 | **A dynamic archive** | 0.81, 0.86, 0.86 |
 
 The first two need a training run against a cluster, and a step of 5 s. The JVM makes and renews the last by itself, so `append` and `read` use that. The parser's classes are of too old a format for the ahead-of-time cache.
+
+## Idle streams
+
+A node with cores and heap to spare now also moves 8,000 idle streams, so that a move's code is optimized and not only loaded. [what-a-move-costs-a-node.md](what-a-move-costs-a-node.md) has the gain and the price.
