@@ -25,7 +25,18 @@ public final class LoadMonitor {
     /** With fewer requests open than this, clients are not what makes the loop late, and a smaller window would not help. */
     private static final int CROWD = 512;
 
-    /** The same for the disk. One hot stream keeps nearly this many open on a disk that is slow for other reasons. */
+    /**
+     * A loop that is late with no crowd is short of processor time, and no window would make it prompt. A crowd may add this many times
+     * as much, since such a loop gets more done in longer turns. See journal/bugs/window-cut-on-a-starved-host.md.
+     */
+    private static final double TIMES_OWN_LATENESS = 3;
+
+    private static final double OWN_LATENESS_MILLIS = 1_000;
+
+    /** While it cannot be measured it fades, so that a host that has recovered is held to the usual delay again. */
+    private static final double UNMEASURED_LATENESS_MILLIS = 30_000;
+
+    /** The same as {@link #CROWD} for the disk. One hot stream keeps nearly this many open on a disk that is slow for other reasons. */
     private static final int DISK_CROWD = 4_096;
 
     /**
@@ -115,6 +126,10 @@ public final class LoadMonitor {
     volatile boolean keepsUp;
 
     private double latelyWriters;
+    private int busiestConnection;
+
+    /** The loop's mean delay at the ticks with no crowd. */
+    private double ownLateMillis;
 
     private int lateTicks;
     private int unreadTicks;
@@ -132,6 +147,7 @@ public final class LoadMonitor {
         forDisk.reset();
         window = Response.Window.LEAST;
         latelyWriters = 0;
+        ownLateMillis = 0;
     }
 
     public void tick(Sample sample) {
@@ -163,6 +179,7 @@ public final class LoadMonitor {
     /** Only connections that append can fill a disk, so idle ones do not lower the floor of its window. */
     void judgeDisk(DiskWindow.Sample sample, int shards, int writers) {
         latelyWriters = Math.max(writers, latelyWriters * StrictMath.exp(-sample.elapsedMillis() / WRITERS_MILLIS));
+        busiestConnection = sample.busiestConnection();
         forDisk.tick(sample, shards, floorFor((int) latelyWriters));
     }
 
@@ -210,7 +227,8 @@ public final class LoadMonitor {
 
     /** Returns whether the window was cut, or kept from growing. */
     private boolean steerWindow(Sample sample) {
-        lateTicks = sample.loopMillis() > WANTED_LOOP_MILLIS ? Math.min(lateTicks + 1, STANDING_TICKS) : 0;
+        double wantedMillis = wantedLoopMillis(sample);
+        lateTicks = sample.loopMillis() > wantedMillis ? Math.min(lateTicks + 1, STANDING_TICKS) : 0;
         sinceCrowdedMillis += sample.elapsedMillis();
         boolean prompt = Math.max(sample.loopMillis(), sample.input().mostUnreadMillis()) <= WANTED_LOOP_MILLIS;
         unhurriedMillis = prompt ? unhurriedMillis + sample.elapsedMillis() : 0;
@@ -219,7 +237,8 @@ public final class LoadMonitor {
         boolean failingOver = sinceLostPeerMillis < FAILOVER_MILLIS;
         if (sample.mostOpenCalls() >= CROWD && !failingOver) {
             double least = lateTicks < STANDING_TICKS && sample.mostOpenCalls() < STALL_CROWD ? 1 : DEEPEST_CUT;
-            factor = Math.clamp(Math.sqrt(WANTED_LOOP_MILLIS / Math.max(1, sample.loopMillis())), least, factor);
+            factor = Math.clamp(Math.sqrt(wantedMillis / Math.max(1, sample.loopMillis())), least, factor);
+            factor = Math.max(factor, deepestUsefulCut(sample));
         }
         if (sample.mostOpenCalls() >= DISK_CROWD) {
             factor = Math.clamp(TOLERATED_DISK_MILLIS / Math.max(1, sample.diskMillis()), DEEPEST_CUT, factor);
@@ -236,6 +255,26 @@ public final class LoadMonitor {
         }
         window = Math.clamp(window * factor, floor, Response.Window.MOST);
         return factor <= 1;
+    }
+
+    /**
+     * The factor that leaves less than a crowd open, if the busiest connection keeps its share. A queue takes some ticks to drain, and
+     * cutting on meanwhile would leave a hot stream's connection a fraction of what the node can serve.
+     */
+    private double deepestUsefulCut(Sample sample) {
+        double share = Math.min(1, busiestConnection / Math.max(1.0, sample.mostOpenCalls()));
+        return Math.min(1, CROWD * share / window);
+    }
+
+    private double wantedLoopMillis(Sample sample) {
+        long millis = Math.min(sample.elapsedMillis(), LATE_MILLIS);
+        if (sample.mostOpenCalls() < CROWD) {
+            long delayMillis = Math.clamp(sample.loopMillis(), 0, LATE_MILLIS);
+            ownLateMillis += (delayMillis - ownLateMillis) * millis / OWN_LATENESS_MILLIS;
+        } else {
+            ownLateMillis -= ownLateMillis * millis / UNMEASURED_LATENESS_MILLIS;
+        }
+        return Math.clamp(TIMES_OWN_LATENESS * ownLateMillis, WANTED_LOOP_MILLIS, LATE_MILLIS);
     }
 
     /** Such requests are not open yet, and never will be once they are stale. What a pause has left is read within a few ticks. */

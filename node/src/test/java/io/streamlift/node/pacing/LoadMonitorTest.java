@@ -70,6 +70,26 @@ class LoadMonitorTest {
         }
     }
 
+    /** Its loop is late at every tick, with or without the few hundred requests that a hot stream then has open. */
+    @Test
+    void aStarvedHostLeavesTheWindowOpen() {
+        for (int round = 0; round < 20; round++) {
+            run(1_000, 20, 10, 400);
+            run(1_000, 30, 10, 700);
+            assertThat(monitor.window()).isEqualTo(Response.Window.MOST);
+        }
+    }
+
+    @Test
+    void aCrowdFromOneConnectionIsCutNoFurtherThanEndsIt() {
+        for (int tick = 0; tick < 20; tick++) {
+            monitor.judgeDisk(new DiskWindow.Sample(130, 0, 0, 0, 0, 3_000), 1, 1);
+            run(1, 80, 0, 3_000);
+        }
+
+        assertThat(monitor.window()).isEqualTo(512);
+    }
+
     @Test
     void aLargeCrowdHasItsWindowCutThoughSomeTicksArePrompt() {
         for (int tick = 0; tick < 30; tick++) {
