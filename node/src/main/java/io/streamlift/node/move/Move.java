@@ -319,7 +319,8 @@ public final class Move {
     /** Any member of the quorum may do this, elected or not. If a promotion is on its way too, the first one wins. */
     public void abort(String reason) {
         if (phase != Phase.ABORTING) {
-            shard.setbacks.note(replica.stream(), plan.epoch(), reason);
+            shard.setbacks.note(
+                    replica.stream(), plan.epoch(), reason, phase == Phase.JOINT ? timing.stallMillis() : 0);
             shard.stats.count(Stat.MOVES_ABORTED);
             asking = false;
             decide(Phase.ABORTING, new RecordChange.Abort(replica.stream(), plan.epoch()));

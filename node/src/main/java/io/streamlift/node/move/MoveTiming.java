@@ -152,6 +152,12 @@ final class MoveTiming {
         return clientWaitMillis > LONGEST_CLIENT_STALL_MILLIS && isTakingTooLong(jointMillis(), clientWaitMillis);
     }
 
+    /** For how long the joint ballot has held clients up, if that is longer than it does on sound disks. Otherwise 0. */
+    long stallMillis() {
+        boolean stalls = clientSinceMillis <= conditions.nowMillis() - LONG_CLIENT_STALL_MILLIS;
+        return stalls ? jointMillis() : 0;
+    }
+
     /** Whether a joint ballot that takes too long now is held against the sync nodes. */
     boolean blamesTargets() {
         return conditions.setbacks() >= SETBACKS_BEFORE_BLAME;

@@ -116,6 +116,24 @@ class SlowTargetTest {
     }
 
     @Test
+    void aMoveThatHeldAppendsUpForSecondsIsNotTriedAgainAtOnce() {
+        slowFlushesOf("a", 600);
+        slowFlushesOf("b", 1_500);
+        slowFlushesOf("c", 1_500);
+        cluster.runFor(ofSeconds(10));
+        stream.moveTo("a", "b", "c");
+        cluster.runUntil(stream::isMoving);
+        cluster.runUntil(() -> !stream.isMoving());
+        int epoch = stream.record().epoch();
+        assertThat(stream.quorum()).as("it was aborted").hasSize(1);
+
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(stream.record().epoch()).isEqualTo(epoch);
+        cluster.runUntil(() -> stream.quorum().size() == 3);
+    }
+
+    @Test
     void theWaveNamesTheSlowNode() {
         slowFlushesOf("c", 1_500);
 
