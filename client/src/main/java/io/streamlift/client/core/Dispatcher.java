@@ -42,6 +42,7 @@ final class Dispatcher {
 
     private final Queue<Call> shed = new ArrayDeque<>();
 
+    private long polledMillis;
     private long nextTickMillis = Long.MIN_VALUE;
     private long holdOffUntilMillis = Long.MIN_VALUE;
     private boolean holdingOff;
@@ -238,6 +239,7 @@ final class Dispatcher {
             return Long.MAX_VALUE;
         }
         long now = transport.nowMillis();
+        polledMillis = now;
         while (backoff.nextDueMillis() <= now) {
             resume(backoff.removeNext());
         }
@@ -286,6 +288,11 @@ final class Dispatcher {
 
     long nowMillis() {
         return transport.nowMillis();
+    }
+
+    /** The time as of the last turn, for what is too frequent to read the clock. */
+    long polledMillis() {
+        return polledMillis;
     }
 
     long earliestSendMillis() {

@@ -3,7 +3,9 @@ package io.streamlift.client.core;
 import io.streamlift.protocol.client.Response;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
 
@@ -24,6 +26,8 @@ final class SendQueue {
         SEARCH(50),
         /** Calls that have waited out an outage or a refusal. A quarter of the window is their retry budget. */
         RETRY(1_000),
+        /** See {@link Tail#isUrgent}. The busiest go first, since a node that stops or drains sends all its tails away. */
+        URGENT_TAIL(1_000),
         TAIL(1_000),
         TAIL_SEARCH(50);
 
@@ -36,8 +40,8 @@ final class SendQueue {
 
         static Kind of(Call call) {
             boolean searching = call instanceof StreamCall about && about.searchingUnder != null;
-            if (call instanceof Tail) {
-                return searching ? TAIL_SEARCH : TAIL;
+            if (call instanceof Tail tail) {
+                return searching ? TAIL_SEARCH : tail.isUrgent() ? URGENT_TAIL : TAIL;
             }
             if (searching || call.hasWaited) {
                 return searching ? SEARCH : RETRY;
@@ -55,7 +59,7 @@ final class SendQueue {
                 case READ, READ_CROWD -> window.requests() / 8;
                 // Under overload only those that cannot be refused are left, and new calls must not starve them.
                 case RETRY -> overloaded ? window.requests() : window.requests() / 4;
-                case TAIL, TAIL_SEARCH -> window.subscriptions();
+                case URGENT_TAIL, TAIL, TAIL_SEARCH -> window.subscriptions();
             };
         }
     }
@@ -72,7 +76,13 @@ final class SendQueue {
 
     SendQueue(Kind kind) {
         this.kind = kind;
-        this.waiting = kind == Kind.RETRY ? new Backlog<>() : new ArrayDeque<>();
+        this.waiting = switch (kind) {
+            case RETRY -> new Backlog<>();
+            case URGENT_TAIL ->
+                new PriorityQueue<>(Comparator.comparing((Call call) -> (Tail) call, Tail.BUSIEST_FIRST)
+                        .thenComparingLong(call -> call.queuedMillis));
+            default -> new ArrayDeque<>();
+        };
         this.takenByTick = new int[kind.ticksOfRoom];
     }
 

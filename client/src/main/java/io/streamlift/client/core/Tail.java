@@ -5,6 +5,7 @@ import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.Comparator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,12 @@ public final class Tail extends StreamCall {
 
     /** The window starts at this, and doubles while deliveries fill it and the caller keeps up, as TCP's does. */
     private static final int FIRST_WINDOW_BYTES = 128 << 10;
+
+    /** A tail that was given an event within this long before it lost its node is likely to be owed another. */
+    private static final long BUSY_MILLIS = 3_000;
+
+    static final Comparator<Tail> BUSIEST_FIRST =
+            (one, other) -> Long.compare(other.deliveredMillis, one.deliveredMillis);
 
     private final boolean create;
     private final int mostWindowBytes;
@@ -59,6 +66,12 @@ public final class Tail extends StreamCall {
     private boolean wasDeferred;
 
     private boolean deferred;
+
+    /** See {@link #isUrgent}. */
+    private boolean urgent;
+
+    private long deliveredMillis = Long.MIN_VALUE;
+    private int attempts;
 
     /** Delivered to the caller and not yet consumed. */
     private long heldBytes;
@@ -118,6 +131,7 @@ public final class Tail extends StreamCall {
     @Override
     Request attempt(Link on, long attemptId) {
         link = on;
+        attempts++;
         lastAttemptFailed = false;
         id = attemptId;
         creditBytes = Math.max(0, windowBytes - heldBytes);
@@ -138,6 +152,7 @@ public final class Tail extends StreamCall {
     @Override
     void answered(Response response, Link on, Dispatcher dispatcher) {
         if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
+            deliveredMillis = dispatcher.polledMillis();
             deliver(delivery);
         } else if (response instanceof Response.Subscribed subscribed && isBeyondAShortenedEnd(subscribed)) {
             detached(true);
@@ -161,6 +176,27 @@ public final class Tail extends StreamCall {
     void deferred() {
         wasDeferred = true;
         deferred = true;
+    }
+
+    /**
+     * Whether events are likely to be waiting for it, so that it goes ahead of tails that are new or idle. They are if it has just been
+     * given some, or if its leader has sent it away, since a stream that nobody uses seldom changes its leader.
+     */
+    boolean isUrgent() {
+        return urgent;
+    }
+
+    /** It leaves together with all the others of its connection, which says nothing of its stream. */
+    void lostItsNode(long nowMillis) {
+        urgent = deliveredMillis >= nowMillis - BUSY_MILLIS;
+    }
+
+    boolean isOpenOn(Link on) {
+        return open && on.equals(link);
+    }
+
+    int attempts() {
+        return attempts;
     }
 
     @Override
@@ -242,6 +278,7 @@ public final class Tail extends StreamCall {
         nextPosition = subscribed.from();
         if (!open) {
             open = true;
+            urgent = true;
             starved = nextPosition < subscribed.end() && heldBytes == 0;
             wasDeferred = false;
             on.keep(id, this);
