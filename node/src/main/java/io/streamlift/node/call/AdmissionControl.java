@@ -76,6 +76,9 @@ public final class AdmissionControl {
     private int subscriptions;
     private int openCalls;
     private int openReads;
+    private int openAppends;
+    private int mostOpenAppends;
+    private int unopenedSubscriptions;
     private long readBytes;
     private double latelyAdmitted;
     private int mostActiveCalls;
@@ -153,7 +156,8 @@ public final class AdmissionControl {
                 && openCalls - idleCalls <= mostCallsFor(call)
                 && requestMeter.hasRoomFor(Claim.REQUESTS);
         latelyAdmitted += room ? 1 : 0;
-        mostActiveCalls = Math.max(mostActiveCalls, openCalls - idleCalls);
+        // Subscriptions have a window of their own, so they are no reason to cut that of requests.
+        mostActiveCalls = Math.max(mostActiveCalls, openCalls - Math.max(idleCalls, unopenedSubscriptions));
         return room;
     }
 
@@ -215,8 +219,24 @@ public final class AdmissionControl {
         return openCalls == 0 ? 0 : busiestConnection;
     }
 
+    /** The most appends that were open at once since this was last asked. */
+    public int takeMostOpenAppends() {
+        int most = mostOpenAppends;
+        mostOpenAppends = openAppends;
+        return most;
+    }
+
+    /** Whether some connection's appends may have used up its window. */
+    public boolean isWindowFull() {
+        return load.mayFillWindow(busiestConnection());
+    }
+
     private void weigh(Caller caller, Request.Routed request, int sign) {
-        if (request instanceof Request.Append append) {
+        if (request instanceof Request.Subscribe) {
+            unopenedSubscriptions += sign;
+        } else if (request instanceof Request.Append append) {
+            openAppends += sign;
+            mostOpenAppends = Math.max(mostOpenAppends, openAppends);
             writers -= Integer.signum(caller.appendWeight);
             caller.appendWeight += sign * Response.Window.weightOf(append.events());
             writers += Integer.signum(caller.appendWeight);

@@ -140,6 +140,11 @@ public final class Subscription extends Call {
         return ((Request.Subscribe) request()).user();
     }
 
+    /** Whether it has never been open, as far as its request shows. */
+    public boolean isNew() {
+        return !isLazy() && seenInEpoch() == Request.Subscribe.BARE_POSITION;
+    }
+
     public boolean isLazy() {
         return ((Request.Subscribe) request()).lazy();
     }

@@ -10,11 +10,24 @@ public final class NodeLoad {
     /** What a shard opens in a fraction of a second. The connections that have subscriptions share it equally. */
     private static final int OPENING_PER_SHARD = 1_024;
 
+    /** What a shard opens in a quarter of a second while it yields to appends. */
+    private static final int OPENING_PER_YIELDING_SHARD = 128;
+
+    /** What is known of the subscriptions that are arriving. */
+    public enum Openings {
+        USUAL,
+        /** They are new, and the shard makes them wait for the sake of appends. */
+        YIELDING,
+        /** They have lost their leaders, and most need only be held. Some are owed events, and their clients cannot tell which. */
+        CHEAP
+    }
+
     public final Demotion demotion;
     private final List<LoadMonitor> shards;
     private Response.Window window = Response.Window.FIRST;
     private int subscribers;
     private boolean inMaintenance;
+    private Openings openings = Openings.USUAL;
     private Fitness fitness = Fitness.BUSY;
     private Connectivity connectivity = Connectivity.UNKNOWN;
 
@@ -84,10 +97,24 @@ public final class NodeLoad {
                 window.requests(), subscriptionWindow(window.requests()), window.slow(), window.demoted());
     }
 
+    /** Takes effect at the next {@link #tick}. */
+    public void allowFor(Openings arriving) {
+        openings = arriving;
+    }
+
     /** A power of two, so that it seldom changes. It shrinks with the window of requests, so that tails yield to appends. */
     private int subscriptionWindow(int requests) {
-        int share = Math.min(OPENING_PER_SHARD * shards.size() / Math.max(1, subscribers), requests / 8);
-        return Integer.highestOneBit(Math.max(share, Math.clamp(requests / 4, 1, Response.Window.LEAST_SUBSCRIPTIONS)));
+        int least = Math.clamp(requests / 4, 1, Response.Window.LEAST_SUBSCRIPTIONS);
+        return Integer.highestOneBit(
+                switch (openings) {
+                    case USUAL -> Math.max(least, Math.min(shareOf(OPENING_PER_SHARD), requests / 8));
+                    case YIELDING -> Math.max(1, Math.min(shareOf(OPENING_PER_YIELDING_SHARD), requests / 8));
+                    case CHEAP -> Math.max(Response.Window.LEAST_SUBSCRIPTIONS, shareOf(2 * OPENING_PER_SHARD));
+                });
+    }
+
+    private int shareOf(int perShard) {
+        return perShard * shards.size() / Math.max(1, subscribers);
     }
 
     public Response.Window window() {
