@@ -26,7 +26,6 @@ final class Links {
     private final Dispatcher dispatcher;
     private final int firstRelayTurn;
     private final List<Link> all = new ArrayList<>();
-    private final List<Link> withDepartures = new ArrayList<>();
     private final Queue<Link> toFlush = new ArrayDeque<>();
 
     /** The first node of each slot. The view's own table is 16,384 objects, and cost every call two cache misses. */
@@ -250,27 +249,10 @@ final class Links {
         toFlush.add(link);
     }
 
-    void noteDepartures(Link link) {
-        if (!withDepartures.contains(link)) {
-            withDepartures.add(link);
-        }
-    }
-
     void flush(long nowMillis) {
-        do {
-            for (Link link = toFlush.poll(); link != null; link = toFlush.poll()) {
-                link.flush(nowMillis);
-            }
-        } while (!withDepartures.isEmpty() && releaseDepartures(nowMillis));
-    }
-
-    private boolean releaseDepartures(long nowMillis) {
-        withDepartures.removeIf(link -> !link.hasDepartures());
-        boolean any = false;
-        for (Link link : List.copyOf(withDepartures)) {
-            any |= link.releaseDepartures(nowMillis);
+        for (Link link = toFlush.poll(); link != null; link = toFlush.poll()) {
+            link.flush(nowMillis);
         }
-        return any;
     }
 
     /** How many links had tails at the last tick. */

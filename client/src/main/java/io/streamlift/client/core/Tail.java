@@ -71,7 +71,11 @@ public final class Tail extends StreamCall {
     private boolean urgent;
 
     private long deliveredMillis = Long.MIN_VALUE;
-    private int attempts;
+
+    /** See {@link #sendScout}. A tail has at most one of the two. */
+    private @Nullable Tail scout;
+
+    private @Nullable Tail sender;
 
     /** Delivered to the caller and not yet consumed. */
     private long heldBytes;
@@ -125,16 +129,17 @@ public final class Tail extends StreamCall {
     /** Ends the tail. The caller hears nothing more of it. */
     public void cancel() {
         finishSilently();
+        recallScout();
         detached(true);
     }
 
     @Override
     Request attempt(Link on, long attemptId) {
         link = on;
-        attempts++;
         lastAttemptFailed = false;
         id = attemptId;
-        creditBytes = Math.max(0, windowBytes - heldBytes);
+        Tail holder = sender == null ? this : sender;
+        creditBytes = Math.max(0, holder.windowBytes - holder.heldBytes);
         return new Request.Subscribe(
                 id,
                 stream,
@@ -151,7 +156,10 @@ public final class Tail extends StreamCall {
 
     @Override
     void answered(Response response, Link on, Dispatcher dispatcher) {
-        if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
+        if (sender != null && response instanceof Response.Subscribed) {
+            sender.replace(this);
+            sender.answered(response, on, dispatcher);
+        } else if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
             deliveredMillis = dispatcher.polledMillis();
             deliver(delivery);
         } else if (response instanceof Response.Subscribed subscribed && isBeyondAShortenedEnd(subscribed)) {
@@ -187,16 +195,81 @@ public final class Tail extends StreamCall {
     }
 
     /** It leaves together with all the others of its connection, which says nothing of its stream. */
-    void lostItsNode(long nowMillis) {
-        urgent = deliveredMillis >= nowMillis - BUSY_MILLIS;
+    void lostItsNode(long sinceMillis) {
+        interrupted(sinceMillis);
+        urgent = deliveredMillis >= sinceMillis - BUSY_MILLIS;
     }
 
     boolean isOpenOn(Link on) {
         return open && on.equals(link);
     }
 
-    int attempts() {
-        return attempts;
+    /**
+     * Makes a copy of this open tail, to look for another node while its own is silent. The tail takes the copy's place once a node opens
+     * that, and ends if the copy fails. The copy delivers nothing itself. See journal/reopening-tails.md.
+     */
+    Tail sendScout(long unservedSinceMillis) {
+        Tail copy = new Tail(
+                stream,
+                nextPosition,
+                reached,
+                seenInEpoch,
+                lastEvent,
+                create,
+                user,
+                mostWindowBytes,
+                deadlineMillis,
+                timeoutMillis,
+                this::scoutFailed);
+        copy.sender = this;
+        copy.announced = true;
+        copy.starved = starved;
+        copy.deliveredMillis = deliveredMillis;
+        copy.takeProgressOf(this);
+        copy.open = true;
+        copy.lostItsNode(unservedSinceMillis);
+        copy.open = false;
+        scout = copy;
+        return copy;
+    }
+
+    boolean hasScout() {
+        return scout != null;
+    }
+
+    void recallScout() {
+        Tail recalled = scout;
+        if (recalled != null) {
+            scout = null;
+            if (recalled.sentFrom != null) {
+                recalled.sentFrom.answered(recalled, false);
+            }
+            recalled.cancel();
+        }
+    }
+
+    private void scoutFailed(Response failure) {
+        scout = null;
+        detached(true);
+        finish(failure);
+    }
+
+    /** Leaves its node, for the attempt that its scout has made. */
+    private void replace(Tail arrived) {
+        scout = null;
+        arrived.finishSilently();
+        detached(true);
+        takeProgressOf(arrived);
+        link = arrived.link;
+        id = arrived.id;
+        creditBytes = arrived.creditBytes;
+    }
+
+    private void takeProgressOf(Tail other) {
+        route = other.route;
+        deadlineMillis = other.deadlineMillis;
+        sentMillis = other.sentMillis;
+        setbacks = other.setbacks;
     }
 
     @Override
