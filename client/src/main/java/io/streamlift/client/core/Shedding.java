@@ -15,6 +15,12 @@ final class Shedding {
     private static final long SHORT_MILLIS = 10;
     private static final long STANDING_MILLIS = 700;
 
+    /**
+     * A queue must also have stood for this many ticks of an open connection. One that formed while the client was connecting, or was
+     * itself stalled, says nothing of the node.
+     */
+    private static final int STANDING_TICKS = Dispatcher.ticks(500);
+
     private static final long LONG_MILLIS = 600;
 
     /** This leaves a call time to be answered within two seconds. */
@@ -42,6 +48,7 @@ final class Shedding {
     final SendQueue calls;
     private final Queue<Call> queue;
     private long shortMillis;
+    private int ticksSinceShort;
     private long overloadedSinceMillis;
     private long overloadedUntilMillis = Long.MIN_VALUE;
 
@@ -54,11 +61,12 @@ final class Shedding {
     void observe(long nowMillis) {
         if (oldestMillis(nowMillis) < SHORT_MILLIS) {
             shortMillis = nowMillis;
+            ticksSinceShort = 0;
         }
     }
 
     /**
-     * Must be called regularly for appends. Reads hold up no append, so only their deadlines bound their queue.
+     * Must be called for appends at each tick of an open connection. Reads hold up no append, so only their deadlines bound their queue.
      *
      * @param window if it says that the node is slow, the queue is kept short by other means, so it is enough that it stands
      * @param excuse what else may explain a queue. Nothing explains an overload that began before it
@@ -71,7 +79,9 @@ final class Shedding {
             case FAILOVER -> oldestMillis(nowMillis) > LONG_AFTER_FAILOVER_MILLIS;
             case OUTAGE -> false;
         };
-        boolean begins = isLong && isStanding(nowMillis) && !calls.holdsOnlyAFew(window);
+        ticksSinceShort = Math.min(ticksSinceShort + 1, STANDING_TICKS);
+        boolean begins =
+                isLong && isStanding(nowMillis) && ticksSinceShort == STANDING_TICKS && !calls.holdsOnlyAFew(window);
         if (isBackedUp(nowMillis) && (begins || isOverloaded(nowMillis))) {
             overloadedSinceMillis = isOverloaded(nowMillis) ? overloadedSinceMillis : nowMillis;
             overloadedUntilMillis = nowMillis + RELIEF_MILLIS;

@@ -130,6 +130,22 @@ class OverloadTest {
         assertThat(appended()).isEqualTo(4_001);
     }
 
+    /** A process that has just started, or has been paused, makes all the calls that it owes before it sends any. */
+    @Test
+    void aBurstThatTheClientsOwnStallHasGatheredIsNotRefused() {
+        cluster.node(1).appends();
+        cluster.append();
+        cluster.client.setPatient(false);
+        for (int call = 0; call < 6_000; call++) {
+            cluster.client.append(ScriptedCluster.STREAM, Request.ANY_POSITION, EVENT, TIMEOUT_MILLIS, answers::add);
+        }
+
+        cluster.freezeClient(1_600);
+        cluster.run(100);
+
+        assertThat(appended()).isEqualTo(6_000);
+    }
+
     @Test
     void aPatientCallerDoesNotKeepOthersFromBeingRefusedPromptly() {
         cluster.node(1).grants(256, false);
