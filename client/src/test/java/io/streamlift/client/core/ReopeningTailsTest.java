@@ -14,7 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A node has thousands of tails, and the next member opens them slowly. */
-class ManyTailsTest {
+class ReopeningTailsTest {
     private static final int TAILS = 4_000;
     private static final StreamName LAST = StreamName.of("room/" + (TAILS - 1));
 
@@ -25,9 +25,9 @@ class ManyTailsTest {
     private final List<Tail> tails = new ArrayList<>();
     private final List<Response> heardByLast = new ArrayList<>();
 
-    ManyTailsTest() {
-        home.answers(ManyTailsTest::open);
-        next.answers(ManyTailsTest::open);
+    ReopeningTailsTest() {
+        home.answers(ReopeningTailsTest::open);
+        next.answers(ReopeningTailsTest::open);
         next.window = new Response.Window(Response.Window.MOST, Response.Window.LEAST_SUBSCRIPTIONS, false);
         next.directLagMillis = 20;
         for (int number = 0; number < TAILS; number++) {
@@ -45,7 +45,7 @@ class ManyTailsTest {
     void aPausedNodeKeepsTheTailsThatNoOtherHasOpened() {
         home.paused = true;
         cluster.run(900);
-        home.paused = false;
+        wakeHome();
         deliverToLast();
         assertThat(heardByLast).singleElement().isInstanceOf(Response.Delivery.class);
 
@@ -59,7 +59,7 @@ class ManyTailsTest {
         next.answers(request -> new Response.Deferred(request.id(), true));
         home.paused = true;
         cluster.run(900);
-        home.paused = false;
+        wakeHome();
         deliverToLast();
 
         assertThat(cluster.seen.stream()
@@ -120,7 +120,7 @@ class ManyTailsTest {
         next.fails(ErrorCode.LOST);
         home.paused = true;
         cluster.run(900);
-        home.paused = false;
+        wakeHome();
         home.push(new Response.Delivery(idsAtHome.getOrDefault(LAST, 0L), 1, ScriptedCluster.events(1)));
         cluster.run(20);
 
@@ -129,6 +129,12 @@ class ManyTailsTest {
 
     private static Response open(Request request) {
         return new Response.Subscribed(request.id(), ((Request.Subscribe) request).from(), StreamRecord.NONE);
+    }
+
+    /** A scripted node drops what it is sent while it is paused, and a real one answers that afterwards. */
+    private void wakeHome() {
+        home.paused = false;
+        home.push(new Response.Pong(Integer.MAX_VALUE, 0));
     }
 
     private void deliverToLast() {
