@@ -73,7 +73,6 @@ final class IdleTails implements Subscription.Source {
             tail.discard();
             return;
         }
-        shard.stats.count(Stat.TAILS_DEFERRED);
         Held same = held.get(replica.stream());
         if (same == null) {
             same = new Held(
@@ -84,7 +83,24 @@ final class IdleTails implements Subscription.Source {
             held.put(replica.stream(), same);
             unasked.put(replica.stream(), replica.record().quorum());
         }
-        same.tails().add(tail);
+        hold(tail, same);
+    }
+
+    /** Holds it if others of its stream are held at the same place, and says whether it did. That needs no look at the replica. */
+    boolean joinsOthers(Subscription tail) {
+        Held same = held.get(tail.request().stream());
+        boolean joins = same != null
+                && tail.startsAt(same.position())
+                && tail.request().epoch() == same.record().epoch();
+        if (joins) {
+            hold(tail, same);
+        }
+        return joins;
+    }
+
+    private void hold(Subscription tail, Held with) {
+        shard.stats.count(Stat.TAILS_DEFERRED);
+        with.tails().add(tail);
         tail.hold(this);
     }
 
