@@ -89,13 +89,13 @@ final class IdleTails implements Subscription.Source {
     /** Holds it if others of its stream are held at the same place, and says whether it did. That needs no look at the replica. */
     boolean joinsOthers(Subscription tail) {
         Held same = held.get(tail.request().stream());
-        boolean joins = same != null
-                && tail.startsAt(same.position())
-                && tail.request().epoch() == same.record().epoch();
-        if (joins) {
-            hold(tail, same);
+        if (same == null
+                || !tail.startsAt(same.position())
+                || tail.request().epoch() != same.record().epoch()) {
+            return false;
         }
-        return joins;
+        hold(tail, same);
+        return true;
     }
 
     private void hold(Subscription tail, Held with) {
