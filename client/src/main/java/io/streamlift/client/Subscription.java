@@ -68,12 +68,18 @@ public final class Subscription implements AutoCloseable {
                             findStart(
                                     opening,
                                     epoch,
-                                    opening.from() == from ? lastEvent : null,
+                                    opening.before() != null || opening.from() != from ? opening.before() : lastEvent,
                                     to -> lane.startLookups.readBefore(
                                             core, stream, opening.from(), epoch, user, timeoutMillis, to));
                         }
                         inTurn(() -> hear(response, epoch));
                     });
+            Tail begun = tail;
+            tell(() -> {
+                if (lastEvent == null && listener.wantsStart()) {
+                    begun.askForEventBefore();
+                }
+            });
             tail.tellTruncations(firstKept -> inTurn(() -> tell(() -> listener.onTruncated(firstKept))));
         });
     }

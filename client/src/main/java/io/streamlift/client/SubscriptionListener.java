@@ -13,7 +13,7 @@ public interface SubscriptionListener {
         onOpen(from);
     }
 
-    /** Whether to call {@link #onStart}. That takes a read of one event, unless the subscription resumes from a checkpoint. */
+    /** Whether to call {@link #onStart}. The node must then read one event, unless the subscription resumes from a checkpoint. */
     default boolean wantsStart() {
         return false;
     }

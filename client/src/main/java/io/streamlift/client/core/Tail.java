@@ -39,6 +39,7 @@ public final class Tail extends StreamCall {
     private int windowBytes;
     private long nextPosition;
     private boolean announced;
+    private boolean wantsEventBefore;
 
     /** Whether the stream is known to have reached {@link #nextPosition}. A caller may also start beyond the end. */
     private boolean reached;
@@ -126,6 +127,11 @@ public final class Tail extends StreamCall {
         onTruncated = firstKeptPosition;
     }
 
+    /** Asks that its first opening name the event before its start. */
+    public void askForEventBefore() {
+        wantsEventBefore = true;
+    }
+
     /** Ends the tail. The caller hears nothing more of it. */
     public void cancel() {
         finishSilently();
@@ -151,7 +157,8 @@ public final class Tail extends StreamCall {
                 isLazy(),
                 lastEvent,
                 user,
-                announced && !reached ? Request.Subscribe.UNCHECKED : seenInEpoch);
+                announced && !reached ? Request.Subscribe.UNCHECKED : seenInEpoch,
+                wantsEventBefore && !announced);
     }
 
     @Override

@@ -43,12 +43,28 @@ public final class Subscription extends Call {
     }
 
     public void open(Source by, long firstKept, long committedEnd, StreamRecord record) {
+        open(by, firstKept, committedEnd, record, null);
+    }
+
+    /** {@code before} is the event just before its {@linkplain #start start}, if that is to be named. */
+    public void open(Source by, long firstKept, long committedEnd, StreamRecord record, @Nullable LastEvent before) {
         leaveQueue();
         source = by;
         opened = true;
         openedAtEnd = committedEnd;
-        next = from == Request.END ? committedEnd : Math.max(from, firstKept);
-        announce(record);
+        next = start(firstKept, committedEnd);
+        if (!ended) {
+            caller.send(new Response.Subscribed(id(), next, record, openedAtEnd, before));
+        }
+    }
+
+    /** The position at which it would open now. */
+    public long start(long firstKept, long committedEnd) {
+        return from == Request.END ? committedEnd : Math.max(from, firstKept);
+    }
+
+    public boolean wantsEventBefore() {
+        return ((Request.Subscribe) request()).wantsEventBefore();
     }
 
     /** Tells the client where the tail goes on, and which nodes hold the stream. */

@@ -4,6 +4,7 @@ import io.streamlift.node.call.Subscription;
 import io.streamlift.node.replica.Replica;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.EventBlock;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** P7: a stream's subscriptions. Each is sent committed events in order, from history or memory, as its credit allows. */
 final class Tails implements Subscription.Source {
@@ -101,11 +103,34 @@ final class Tails implements Subscription.Source {
     /** With no event to compare, only the cuts of the stream's recoveries can show that the subscriber has lost nothing. */
     private void openUncompared(Subscription subscription) {
         String doubt = subscription.doubtAfter(replica.record().recovery());
-        if (doubt == null) {
-            open(subscription);
-        } else {
+        if (doubt != null) {
             subscription.fail(ErrorCode.LOST, doubt);
+        } else if (subscription.wantsEventBefore()) {
+            openNamingEventBefore(subscription);
+        } else {
+            open(subscription, null);
         }
+    }
+
+    /** This only saves the client a read. So in any but the plain case, the event is not named, and the client asks for it. */
+    private void openNamingEventBefore(Subscription subscription) {
+        long start = startOf(subscription);
+        if (start <= expiry.firstKept() || start > replica.log().committed().position()) {
+            open(subscription, null);
+            return;
+        }
+        subscription.awaitLastEvent();
+        read(subscription, start - 1, start, 1, () -> isStillOpening(subscription), events -> {
+            boolean isPlain = events.count() == 1
+                    && start == startOf(subscription)
+                    && start > expiry.firstKept()
+                    && !expiry.wasDueAt(shard.nowMillis(), start - 1, events);
+            open(subscription, isPlain ? LastEvent.of(events) : null);
+        });
+    }
+
+    private long startOf(Subscription subscription) {
+        return subscription.start(expiry.firstKept(), replica.log().committed().position());
     }
 
     /** A forced recovery or an old disk may have given the positions that the subscriber has seen to other events. */
@@ -115,7 +140,7 @@ final class Tails implements Subscription.Source {
             if (last < expiry.firstKept()) {
                 openUncompared(subscription);
             } else if (events.count() > 0 && subscription.follows(events)) {
-                open(subscription);
+                open(subscription, null);
             } else if (events.count() == 0) {
                 subscription.failToRead(replica.record(), shard.self());
             } else {
@@ -132,11 +157,11 @@ final class Tails implements Subscription.Source {
         return !subscription.isEnded();
     }
 
-    private void open(Subscription subscription) {
+    private void open(Subscription subscription, @Nullable LastEvent before) {
         if (expiry.refusesInDoubt(subscription)) {
             return;
         }
-        subscription.open(this, expiry.firstKept(), replica.log().committed().position(), replica.record());
+        subscription.open(this, expiry.firstKept(), replica.log().committed().position(), replica.record(), before);
         pump(subscription);
     }
 

@@ -2,6 +2,8 @@ package io.streamlift.protocol.client;
 
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.wire.WireReader;
+import io.streamlift.protocol.wire.WireWriter;
 import java.util.UUID;
 
 /**
@@ -24,5 +26,15 @@ public record LastEvent(long idHigh, long idLow, long timeMillis) {
             offset = events.after(offset);
         }
         return new LastEvent(events.idHigh(offset), events.idLow(offset), events.timeMillis(offset));
+    }
+
+    static LastEvent read(WireReader in) {
+        return new LastEvent(in.fixed64(), in.fixed64(), in.fixed64());
+    }
+
+    void write(WireWriter out) {
+        out.fixed64(idHigh);
+        out.fixed64(idLow);
+        out.fixed64(timeMillis);
     }
 }

@@ -123,6 +123,7 @@ public sealed interface Request {
      * @param user tells apart the callers for which a server subscribes, so that each has its own share; otherwise 0
      * @param seenInEpoch an epoch of the stream in which the subscriber had reached {@code from}, {@link #BARE_POSITION} or {@link
      *     #UNCHECKED}. The tail fails as lost if a later recovery may have changed an event before {@code from}
+     * @param wantsEventBefore asks that {@code Subscribed} name the event before the tail's start. A node need not, and 0.4.0 never does
      */
     record Subscribe(
             long id,
@@ -135,13 +136,29 @@ public sealed interface Request {
             boolean lazy,
             @Nullable LastEvent after,
             long user,
-            int seenInEpoch)
+            int seenInEpoch,
+            boolean wantsEventBefore)
             implements Routed {
         /** The position may be from before any recovery that the operator has yet to confirm a reset for. */
         public static final int BARE_POSITION = 0;
 
         /** No recovery can have misled the subscriber, or its client judges that itself. */
         public static final int UNCHECKED = Integer.MAX_VALUE;
+
+        public Subscribe(
+                long id,
+                StreamName stream,
+                int epoch,
+                boolean insist,
+                long from,
+                int creditBytes,
+                boolean create,
+                boolean lazy,
+                @Nullable LastEvent after,
+                long user,
+                int seenInEpoch) {
+            this(id, stream, epoch, insist, from, creditBytes, create, lazy, after, user, seenInEpoch, false);
+        }
 
         public Subscribe(
                 long id,
@@ -177,7 +194,18 @@ public sealed interface Request {
         /** As a token that is not the cluster's admin may ask it. That has one share, whatever users it names. */
         public Subscribe restricted(boolean mayCreate) {
             return new Subscribe(
-                    id, stream, epoch, insist, from, creditBytes, create && mayCreate, lazy, after, 0, seenInEpoch);
+                    id,
+                    stream,
+                    epoch,
+                    insist,
+                    from,
+                    creditBytes,
+                    create && mayCreate,
+                    lazy,
+                    after,
+                    0,
+                    seenInEpoch,
+                    wantsEventBefore);
         }
     }
 

@@ -58,6 +58,10 @@ final class RequestCodec {
     private static final int INSIST = 1;
     private static final int HAS_POSITION = 2;
     private static final int BACKWARD = 4;
+
+    /** Only a subscription has this one. */
+    private static final int WANTS_EVENT_BEFORE = 4;
+
     private static final int NO_CREATE = 8;
     private static final int LAZY = 16;
     private static final int HAS_LAST_EVENT = 128;
@@ -127,6 +131,7 @@ final class RequestCodec {
                     subscribe,
                     (subscribe.create() ? 0 : NO_CREATE)
                             | (subscribe.lazy() ? LAZY : 0)
+                            | (subscribe.wantsEventBefore() ? WANTS_EVENT_BEFORE : 0)
                             | (checked ? HAS_SEEN_EPOCH : 0)
                             | (after == null ? 0 : HAS_LAST_EVENT)
                             | (subscribe.user() == 0 ? 0 : HAS_USER),
@@ -134,9 +139,7 @@ final class RequestCodec {
                     out);
             out.varint(subscribe.creditBytes());
             if (after != null) {
-                out.fixed64(after.idHigh());
-                out.fixed64(after.idLow());
-                out.fixed64(after.timeMillis());
+                after.write(out);
             }
             if (subscribe.user() != 0) {
                 out.fixed64(subscribe.user());
@@ -359,8 +362,7 @@ final class RequestCodec {
                     id, name(id, name), epoch, insist, amount, position, wanted, exclusive, metadata, intent);
         }
         if (kind == SUBSCRIBE) {
-            LastEvent after =
-                    (flags & HAS_LAST_EVENT) == 0 ? null : new LastEvent(in.fixed64(), in.fixed64(), in.fixed64());
+            LastEvent after = (flags & HAS_LAST_EVENT) == 0 ? null : LastEvent.read(in);
             long user = (flags & HAS_USER) == 0 ? 0 : in.fixed64();
             return new Request.Subscribe(
                     id,
@@ -373,7 +375,8 @@ final class RequestCodec {
                     (flags & LAZY) != 0,
                     after,
                     user,
-                    (flags & HAS_SEEN_EPOCH) == 0 ? Request.Subscribe.UNCHECKED : in.varint());
+                    (flags & HAS_SEEN_EPOCH) == 0 ? Request.Subscribe.UNCHECKED : in.varint(),
+                    (flags & WANTS_EVENT_BEFORE) != 0);
         }
         boolean backward = (flags & BACKWARD) != 0;
         if (amount < 1 || amount > Limits.MAX_READ_EVENTS) {

@@ -55,8 +55,18 @@ public sealed interface Response {
      * @param record tells the client where else the stream is, should this node fail. So the response is also sent
      *     again whenever the record changes.
      * @param end the stream's committed end when the tail opened
+     * @param before the event just before {@code from}, if that was asked for and the node names it
      */
-    record Subscribed(long id, long from, StreamRecord record, long end) implements Response {
+    record Subscribed(
+            long id,
+            long from,
+            StreamRecord record,
+            long end,
+            @Nullable LastEvent before) implements Response {
+        public Subscribed(long id, long from, StreamRecord record, long end) {
+            this(id, from, record, end, null);
+        }
+
         /** A tail that opens at the end. */
         public Subscribed(long id, long from, StreamRecord record) {
             this(id, from, record, from);

@@ -25,6 +25,7 @@ final class ResponseCodec {
     private static final int PAGE = 3;
     private static final int PAGE_WITH_BOUNDS = 124;
     private static final int SUBSCRIBED = 4;
+    private static final int SUBSCRIBED_AFTER = 125;
     private static final int DELIVERY = 5;
     private static final int REDIRECT = 6;
     private static final int FAILURE = 7;
@@ -80,10 +81,14 @@ final class ResponseCodec {
             writeHead(WRONG_POSITION, response, out);
             out.varint(wrong.nextPosition());
         } else if (response instanceof Response.Subscribed subscribed) {
-            writeHead(SUBSCRIBED, response, out);
+            LastEvent before = subscribed.before();
+            writeHead(before == null ? SUBSCRIBED : SUBSCRIBED_AFTER, response, out);
             out.varint(subscribed.from());
             writeWithTruncation(subscribed.record(), out);
             out.varint(subscribed.end());
+            if (before != null) {
+                before.write(out);
+            }
         } else if (response instanceof Response.Redirect redirect) {
             writeHead(REDIRECT, response, out);
             redirect.record().write(out);
@@ -222,6 +227,8 @@ final class ResponseCodec {
                 new Response.Page(
                         id, in.varlong(), EventBlock.read(in), new Response.Bounds(in.varlong(), in.varlong()));
             case SUBSCRIBED -> new Response.Subscribed(id, in.varlong(), StreamRecord.read(in), in.varlong());
+            case SUBSCRIBED_AFTER ->
+                new Response.Subscribed(id, in.varlong(), StreamRecord.read(in), in.varlong(), LastEvent.read(in));
             case DELIVERY -> new Response.Delivery(id, in.varlong(), EventBlock.read(in));
             case REDIRECT ->
                 new Response.Redirect(

@@ -96,7 +96,7 @@ class NeededVersionTest {
         }
     }
 
-    /** A kind that the last release lacks answers only a request that it lacks too, and a page has bounds only if they were asked for. */
+    /** A kind that the last release lacks answers only a request that it lacks too, and so it is with the answers to hints. */
     @Test
     void theLastReleasesClientReadsEveryAnswerOfAKindThatItKnows() throws ReflectiveOperationException {
         Class<?> codec = old(ClientCodec.class);
@@ -105,7 +105,9 @@ class NeededVersionTest {
         for (Response response : responses) {
             Object content = response instanceof Response.Administered given ? given.reply() : response;
             boolean isKnown = released.findResource(content.getClass().getName().replace('.', '/') + ".class") != null;
-            if (isKnown && !(response instanceof Response.Page page && page.bounds() != null)) {
+            boolean answersAHint = (response instanceof Response.Page page && page.bounds() != null)
+                    || (response instanceof Response.Subscribed opening && opening.before() != null);
+            if (isKnown && !answersAHint) {
                 byte[] bytes = bytesForTheLastRelease(response);
                 Echo echo = () -> codec.getMethod("encodeResponses", List.class)
                         .invoke(
@@ -119,6 +121,20 @@ class NeededVersionTest {
 
     /** A hint is a field that a server may ignore with no harm, since its sender copes with either answer. */
     private static Request withoutHints(Request request) {
+        if (request instanceof Request.Subscribe tail) {
+            return new Request.Subscribe(
+                    tail.id(),
+                    tail.stream(),
+                    tail.epoch(),
+                    tail.insist(),
+                    tail.from(),
+                    tail.creditBytes(),
+                    tail.create(),
+                    tail.lazy(),
+                    tail.after(),
+                    tail.user(),
+                    tail.seenInEpoch());
+        }
         return request instanceof Request.Read read
                 ? new Request.Read(
                         read.id(),

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -121,6 +122,40 @@ class CheckedTailTest {
                 .filteredOn(answer -> answer instanceof Response.Failure failure && failure.code() == ErrorCode.LOST)
                 .hasSize(tails);
         assertThat(cluster.node("a").stats().getOrDefault("cached_bytes", 0L)).isLessThan(16L * tails);
+    }
+
+    @Test
+    void aLeaderNamesTheEventBeforeAStartIfItIsAskedAndKeepsOne() {
+        SimulatedCluster cluster = SimulatedCluster.of(1, "a");
+        SimStream stream = cluster.createStreamOn("a");
+        for (int event = 0; event < 3; event++) {
+            stream.appendAndAwaitAck("x".repeat(2_000));
+        }
+        List<StoredEvent> history = historyOf(cluster, stream);
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(namedBefore(cluster, stream, Request.END, true)).isEqualTo(LastEvent.of(history.get(2)));
+        assertThat(namedBefore(cluster, stream, 1, true)).isEqualTo(LastEvent.of(history.get(0)));
+        assertThat(namedBefore(cluster, stream, 0, true)).isNull();
+        assertThat(namedBefore(cluster, stream, 4, true)).isNull();
+        assertThat(namedBefore(cluster, stream, Request.END, false)).isNull();
+    }
+
+    private static @Nullable LastEvent namedBefore(
+            SimulatedCluster cluster, SimStream stream, long from, boolean asks) {
+        List<Response> answers = new ArrayList<>();
+        cluster.node("a")
+                .door()
+                .connect(answers::add)
+                .accept(List.of(
+                        new Request.Subscribe(1, stream.name(), 0, true, from, 0, false, false, null, 0, 0, asks)));
+        cluster.runFor(ofSeconds(1));
+        return answers.stream()
+                .filter(Response.Subscribed.class::isInstance)
+                .map(Response.Subscribed.class::cast)
+                .findFirst()
+                .orElseThrow()
+                .before();
     }
 
     private static void appendSome(SimStream stream, SplittableRandom random) {
