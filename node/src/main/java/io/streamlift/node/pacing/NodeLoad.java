@@ -18,6 +18,8 @@ public final class NodeLoad {
         USUAL,
         /** They are new, and the shard makes them wait for the sake of appends. */
         YIELDING,
+        /** They were open before, and may be owed events. So a cut window of requests does not hold them back. */
+        RESUMING,
         /** They have lost their leaders, and most need only be held. Some are owed events, and their clients cannot tell which. */
         CHEAP
     }
@@ -109,6 +111,7 @@ public final class NodeLoad {
                 switch (openings) {
                     case USUAL -> Math.max(least, Math.min(shareOf(OPENING_PER_SHARD), requests / 8));
                     case YIELDING -> Math.max(1, Math.min(shareOf(OPENING_PER_YIELDING_SHARD), requests / 8));
+                    case RESUMING -> Math.max(Response.Window.LEAST_SUBSCRIPTIONS, shareOf(OPENING_PER_SHARD));
                     case CHEAP -> Math.max(Response.Window.LEAST_SUBSCRIPTIONS, shareOf(2 * OPENING_PER_SHARD));
                 });
     }

@@ -73,9 +73,10 @@ final class OpeningPace {
         if (ticksSinceHeld < TICKS_OF_A_CROWD) {
             return NodeLoad.Openings.CHEAP;
         }
-        return ticksSinceWait < TICKS_OF_A_CROWD && ticksSinceResumed == TICKS_OF_A_CROWD
-                ? NodeLoad.Openings.YIELDING
-                : NodeLoad.Openings.USUAL;
+        if (ticksSinceResumed < TICKS_OF_A_CROWD) {
+            return NodeLoad.Openings.RESUMING;
+        }
+        return ticksSinceWait < TICKS_OF_A_CROWD ? NodeLoad.Openings.YIELDING : NodeLoad.Openings.USUAL;
     }
 
     private void beginDue() {

@@ -34,7 +34,7 @@ class OpeningPaceTest {
         begunInLastOf(10, () -> pace.tick(80, 600, false));
 
         pace.noteResumed();
-        assertThat(pace.openings()).isEqualTo(Openings.USUAL);
+        assertThat(pace.openings()).isEqualTo(Openings.RESUMING);
         pace.noteHeld();
         assertThat(pace.openings()).isEqualTo(Openings.CHEAP);
     }
