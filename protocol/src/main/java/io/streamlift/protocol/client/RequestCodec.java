@@ -60,7 +60,7 @@ final class RequestCodec {
     private static final int BACKWARD = 4;
 
     /** Only a subscription has this one. */
-    private static final int WANTS_EVENT_BEFORE = 4;
+    private static final int WANTS_EVENT_BEFORE = 32;
 
     private static final int NO_CREATE = 8;
     private static final int LAZY = 16;
