@@ -3,21 +3,17 @@ package io.streamlift.sim.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
-import io.streamlift.sim.known.ExpectedToFail;
 import io.streamlift.sim.world.Wire;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-/** What a client suffers though every node is sound. */
-@ExtendWith(ExpectedToFail.class)
-class ClientIssues {
+/** A client that finds a direct path again must reopen all its tails there. */
+class LeavingARelayTest {
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
     private final SimNode owner = cluster.node("a");
     private final SimStream stream = cluster.createStreamOn("a");
@@ -31,7 +27,7 @@ class ClientIssues {
         IntStream.range(0, 20_000).forEach(_ -> crowded.subscribe(1));
         SimTail tail = stream.subscribe(0);
         cluster.runFor(ofSeconds(10));
-        assumeTrue(deliversPromptly(tail), "on the relay");
+        assertThat(deliversPromptly(tail)).as("on the relay").isTrue();
 
         direct.mend();
         // With this round trip the client reopens about 10,000 tails a second.
