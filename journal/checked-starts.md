@@ -33,6 +33,22 @@ One node opened 40,000 tails at the ends of as many streams, in one set, on a bu
 
 So an opening takes about a third longer, and some 25 µs more of a core. An open tail holds nothing more on the leader. The whole event travels to the client, though only its id and time are used. A tail with such a listener cannot open while that event cannot be read.
 
+## The leader names the event
+
+That third was later won back with the option that had been passed over. A subscription asks its leader to name the event before its start, and the leader reads it as it opens the tail. The request is only a hint.
+The leader names nothing if the event is gone or due to expire, or if the stream grew during the read, and a leader of 0.4.0 never does. The client then reads the event as before, so the rules above have not changed.
+
+The same test, on three cores of a busy machine. The figures are the last three of five alternating openings of each kind.
+
+| | positions: s; CPU s | checked: s; CPU s |
+|---|---|---|
+| The client reads the event | 2.4, 1.9, 1.5; 1.5, 1.4, 1.2 | 2.3, 2.1, 2.4; 2.6, 2.2, 2.7 |
+| The leader names it | 2.4, 2.0, 2.0; 2.4, 2.2, 1.4 | 1.9, 1.9, 1.8; 1.5, 1.6, 1.8 |
+
+The machine was busier during the second row, so compare only within a row. The difference between the kinds is now lost in the noise.
+
+The first version gave the hint a flag that another field of the request already had under a second name. `MutationTest` caught it.
+
 ## What remains
 
 - A checkpoint whose event the *new* history has deleted is judged by epochs. It passes unnoticed on a stream that the backup lacks, or if it came from a read after a recovery that the backup does not know. Such a tail misses no event that the stream keeps.
