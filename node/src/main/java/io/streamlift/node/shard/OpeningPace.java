@@ -10,13 +10,13 @@ import java.util.Queue;
  */
 final class OpeningPace {
     /** Enough for 256 connections that each have one under way to be served before they are refused as stale. */
-    private static final int LEAST_PER_TICK = 32;
+    private static final int LEAST_PER_TICK = 24;
 
     private static final int MOST_PER_TICK = 4_096;
     private static final double GROWTH = 1.1;
 
-    /** Appends pile up when this many are open on a loop that is this late. If that lasts, the window of requests is cut. */
-    private static final int MANY_APPENDS = 512;
+    /** Appends pile up when this many are open on a loop that is this late. At twice as many, the window of requests is cut. */
+    private static final int MANY_APPENDS = 256;
 
     private static final long LATE_MILLIS = 15;
 

@@ -17,7 +17,7 @@ class OpeningPaceTest {
 
     @Test
     void subscriptionsYieldWhileAppendsPileUpAndNoLonger() {
-        assertThat(begunInLastOf(10, () -> pace.tick(80, 600, false))).isEqualTo(32);
+        assertThat(begunInLastOf(10, () -> pace.tick(80, 600, false))).isEqualTo(24);
         assertThat(pace.openings()).isEqualTo(Openings.YIELDING);
 
         assertThat(begunInLastOf(100, () -> pace.tick(0, 600, false))).isEqualTo(1_000);
@@ -26,7 +26,7 @@ class OpeningPaceTest {
 
     @Test
     void theyYieldToAClientWhoseWindowIsFull() {
-        assertThat(begunInLastOf(10, () -> pace.tick(0, 32, true))).isEqualTo(32);
+        assertThat(begunInLastOf(10, () -> pace.tick(0, 32, true))).isEqualTo(24);
     }
 
     @Test

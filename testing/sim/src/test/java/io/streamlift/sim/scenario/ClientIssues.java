@@ -33,8 +33,9 @@ class ClientIssues {
         crowded.appendAndAwaitAck("first");
         IntStream.range(0, 20_000).forEach(_ -> crowded.subscribe(1));
         List<SimTail> tails = quiet.stream().map(stream -> stream.subscribe(0)).toList();
+        SimTail witness = crowded.subscribe(0);
         cluster.runFor(ofSeconds(10));
-        assumeTrue(cluster.node("a").stats().getOrDefault("subscriptions", 0L) == 20_000 + PROBES, "on the relay");
+        assumeTrue(witness.nextPosition() == 1, "on the relay");
 
         direct.mend();
         // With this round trip the client reopens about 10,000 tails a second.
