@@ -2,12 +2,12 @@
 
 **Problem.** A wave should take 75 s at a twentieth of Hearthline in place of 117, with the same append p99. The pace can only ration what a wave costs, so we looked for what that is, and for what appends wait behind.
 
-**Outcome.** A long copy is now read once for all its targets, and leaves a quarter of the garbage. A first wave takes less than half the processor time. **No gain in the p99 is proven.** Relaying through the first target and finer slices of work were not taken.
+**Outcome.** A long copy is now read once for all its targets, and leaves a quarter of the garbage. A first wave takes about half the processor time. **No gain in the p99 is proven.** Relaying through the first target and finer slices of work were not taken.
 
 ## The account
 
-Ten nodes on separate four-core machines ran a twentieth of Hearthline six times, at 7cc122e0c and with early versions of the new pace. We regressed each machine's use, in 3,015 readings 2 s apart, on what its node did.
-The hosts stole up to 29%, and a regression shows company, not cause. Each node both sent and received moves, so a move's figure covers all three of its nodes.
+Ten nodes on separate four-core machines ran a twentieth of Hearthline six times, at 7cc122e0c and with early versions of the new pace. We regressed the use of each old node's machine, in 3,015 readings 2 s apart, on what its node did.
+The hosts stole up to 29%, and a regression shows company, not cause. Each node both sent and received moves, so a move's figure covers all three of its nodes. Small negative figures are shown as 0.
 
 | ms of processor | the whole machine | the node's process | its loop | reading | the history channel | spills | the loop's wait for a core |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -30,8 +30,8 @@ Under load a wave added no flushes and no packets. It made turns longer, so ther
 **The limit.** In a wave of 75 s, a node makes 480 moves a second and copies 9 MB/s each way. That is 8% of its loop for the moves, and 2% for the bytes. So **moves cost the loop, and bytes cost memory and the disk.**
 The mean is too small to explain a p99 by itself. Two things come in bursts, and both grow with the pace:
 
-1. **The heap grows.** A node collects every 15 s, so its heap is 15 s of garbage. Each old node that we looked at grew by 0.6 to 1.7 GB in its wave, in bursts of a few seconds just before a collection. Fresh memory is dear on virtual machines, and a core's worth of `HeapPager` went with 7 ms more of loop delay. The one node that refused appends did so while it grew by 1.6 GB in 8 s.
-2. **The code is cold.** In a node's first seconds of moves, a third of its loop's time was in interpreted or profiled code. The compilers took 300 to 400 µs for each move, which is twice what the loops did. The rehearsal had only 100 first terms, and the optimizing compiler wants 5,000 calls.
+1. **The heap grows.** A node collects every 15 s, so its heap is 15 s of garbage. Each old node that we looked at grew by 0.6 to 1.7 GB in its wave, in bursts of a few seconds just before a collection. Fresh memory is dear on virtual machines, and a core's worth of `HeapPager` went with 7 ms more of loop delay. A node that refused appends did so while it grew by 1.6 GB in 8 s.
+2. **The code is cold.** In a node's first seconds of moves under little load, a third of its loop's time was in interpreted or profiled code. The compilers took 300 to 400 µs for each move, which is twice what the loops did. The rehearsal had only 100 first terms, and the optimizing compiler wants 5,000 calls.
 
 ## What was changed
 
@@ -51,7 +51,7 @@ Targets that drift over 16 MiB apart share only a part. We did not make the quic
 ### The rehearsal moves 8,000 idle streams
 
 They come last, and by a deadline, so that the compiler has seen the rare branches first. [An earlier try](what-a-wave-costs-appends.md#what-did-not-pay-in-the-first-round) had moved its 6,000 first, and gained little.
-The figures are in the next section. A wave still throws away compiled code about 70 times, where it did 130. Many of those are calls that have only ever seen the rehearsal's `Host`.
+The figures are in the next section. A wave still threw away compiled code 68 times in one run. Many of those are calls that have only ever seen the rehearsal's `Host`.
 
 **The price.** On a crowded machine the warm-up took 41 s of processor in place of 25, and it leaves 1.5 GB more garbage. A node that restarts under load pays that too, which we did not time. A node with one core or under 2 GiB of heap keeps the short rehearsal.
 
