@@ -6,21 +6,16 @@ package io.streamlift.node.pacing;
  */
 final class WavePace {
     /** With the time that a node takes to hear of a wave and to end its last moves, that is under two minutes. */
-    private static final long AIM_MILLIS = 112_000;
+    static final long AIM_MILLIS = 108_000;
+
+    /** Ending in 70 s adds about a millisecond more to the appends' 99th percentile, so it is for nodes where that is small beside the rest. */
+    static final long QUICK_AIM_MILLIS = 65_000;
 
     /** A shard that has fallen behind ends late, rather than pass its even pace by more than this. */
-    private static final double MOST_CATCH_UP = 1.5;
+    private static final double MOST_CATCH_UP = 1.25;
 
     /** Nor does it sprint to make up a moment at the end. */
     private static final long LEAST_CATCH_UP_MILLIS = 6_000;
-
-    /** Busy giants have this long. The shard's other work waits for them, so it seldom needs much more than its even pace. */
-    private static final long BUSY_MILLIS = 15_000;
-
-    private static final long LEAST_BUSY_MILLIS = 4_000;
-
-    /** Their loops are the busiest already. A wave did most of its harm while they sent more than this. */
-    private static final double MOST_BUSY_RATE = 48 << 20;
 
     /** In a wave's first seconds its code is cold on every node, and streams are still being counted and surveyed. */
     private static final double EASING_MILLIS = 8_000;
@@ -35,18 +30,15 @@ final class WavePace {
 
     private static final double MOST_WAVE_FLOOR = 24 << 20;
 
-    private static final double MOST_NOISY_FLOOR = 32 << 20;
-
     /**
      * In the units of {@link Cost}, a second.
      *
      * @param floor applies whatever the strain
-     * @param noisyFloor applies instead where slowing down does not help. It makes up for all the time that the host has taken.
      * @param aim applies while appends are within their margin
      * @param due is what the operators' deadlines ask
-     * @param longToShort the work of long copies other than busy giants, as a multiple of that of starts and short copies
+     * @param activeToIdle the work of active streams and long copies, other than busy giants, as a multiple of that of starting the idle streams
      */
-    record Rates(double floor, double noisyFloor, double aim, double due, double longToShort) {}
+    record Rates(double floor, double aim, double due, double activeToIdle) {}
 
     final StreamCosts costs = new StreamCosts();
 
@@ -80,27 +72,24 @@ final class WavePace {
         return isUnderWay() ? Math.clamp(elapsed * elapsed, LEAST_EASED_SHARE, 1) : 1;
     }
 
-    Rates rates(LongCopies.Left copies) {
+    Rates rates(LongCopies.Left copies, boolean quick) {
         if (!outlook.hasWaves()) {
-            return new Rates(FLOOR, FLOOR, Double.MAX_VALUE, 0, 1);
+            return new Rates(FLOOR, Double.MAX_VALUE, 0, 1);
         }
         double costOfAStream = costs.ofOneIn(outlook.streamsLeft());
-        double shortWork = outlook.streamsLeft() * costOfAStream;
-        double longWork = copies.bytes() - copies.busyBytes();
-        double left = Math.max(1, shortWork + copies.bytes());
-        double inTime = perSecond(left, Math.max(1, AIM_MILLIS - outlook.ageMillis()));
-        double mean = perSecond(done + left, AIM_MILLIS);
+        double unstarted = outlook.streamsLeft() * costOfAStream;
+        double activeWork = costs.ofKnown() + copies.bytes() - copies.busyBytes();
+        double left = Math.max(1, unstarted + copies.bytes());
+        long aimMillis = quick ? QUICK_AIM_MILLIS : AIM_MILLIS;
+        double inTime = perSecond(left, Math.max(1, aimMillis - outlook.ageMillis()));
+        double mean = perSecond(done + left, aimMillis);
         double catchUp = Math.clamp(perSecond(left, LEAST_CATCH_UP_MILLIS), mean, MOST_CATCH_UP * mean);
         double even = Math.min(inTime, catchUp);
-        double busy = Math.min(
-                MOST_BUSY_RATE,
-                perSecond(copies.busyBytes(), Math.max(LEAST_BUSY_MILLIS, BUSY_MILLIS - outlook.ageMillis())));
         return new Rates(
                 Math.clamp(outlook.usual().rate(costOfAStream, copies.bytes()), LEAST_WAVE_FLOOR, MOST_WAVE_FLOOR),
-                Math.clamp(Math.max(inTime, busy), FLOOR, MOST_NOISY_FLOOR),
-                Math.max(FLOOR, Math.max(even, busy)),
+                Math.max(FLOOR, even),
                 outlook.due().rate(costOfAStream, copies.dueBytes()),
-                longWork / Math.max(1, shortWork));
+                activeWork / Math.max(1, costs.ofStartingUnknown(outlook.streamsLeft())));
     }
 
     private static double perSecond(double work, long millis) {
