@@ -20,7 +20,10 @@ public final class OntoTable {
 
     private record Built(Placement of, Basis basis, List<NodeList> rows) {}
 
+    private record Pool(Placement of, Placement chosen) {}
+
     private final IntPredicate chosen;
+    private @Nullable Pool pool;
     private @Nullable Built built;
 
     public OntoTable(IntPredicate chosen) {
@@ -41,13 +44,22 @@ public final class OntoTable {
         return built.rows();
     }
 
+    /** The chosen nodes of that placement. One page of work needs them anew for each set of stragglers that it passes over. */
+    public synchronized Placement pool(Placement all) {
+        if (pool == null || !pool.of().equals(all)) {
+            pool = new Pool(all, all.within(chosen));
+        }
+        return pool.chosen();
+    }
+
     public synchronized void forget() {
+        pool = null;
         built = null;
     }
 
     /** No row depends on whether a node is slow or nearly full. */
     private List<Site> chosenSites(Placement all) {
-        return all.within(chosen).sites().stream()
+        return pool(all).sites().stream()
                 .map(site -> new Site(site.id(), site.seat(), site.zone(), site.accepts(), false))
                 .toList();
     }

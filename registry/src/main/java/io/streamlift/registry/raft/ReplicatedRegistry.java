@@ -31,8 +31,8 @@ public final class ReplicatedRegistry implements AutoCloseable {
     /** The one thread that applies commands, and so bounds what the registry can do. */
     public static final String APPLY_THREAD = "registry-apply";
 
-    private static final int QUERY_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
-    private static final int QUEUED_QUERIES = 4096;
+    static final int QUERY_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+    static final int QUEUED_QUERIES = 4096;
     private static final long FOLLOWER_CHECK_MILLIS = 50;
     private static final long SCRUB_MINUTES = 60;
 

@@ -21,6 +21,7 @@ final class Targets {
     private final NodeTable nodes;
     private final Zones zones;
     private final Placement anywhere;
+    private final NodeList avoided;
     private final NodeList avoidedAndFull;
     private final Map<Long, Placement> pools = new HashMap<>();
     private final Map<NodeList, Placement> poolsWithout = new HashMap<>();
@@ -33,6 +34,7 @@ final class Targets {
     Targets(NodeTable nodes, Waves waves, NodeList avoided) {
         zones = new Zones(nodes, waves);
         this.nodes = nodes;
+        this.avoided = avoided;
         avoidedAndFull =
                 avoided.filter(id -> nodes.exists(id) && nodes.get(id).health.full());
         anywhere = nodes.placement().avoiding(avoided);
@@ -236,15 +238,15 @@ final class Targets {
             return anywhere;
         }
         int worker = firstUsable(quorum);
-        NodeList avoided = worker == NodeList.NOBODY
+        NodeList without = worker == NodeList.NOBODY
                 ? cutOff
                 : cutOff.union(nodes.get(worker).health.unreachable());
-        return poolsWithout.computeIfAbsent(avoided, _ -> anywhere.within(id -> !avoided.contains(id)));
+        return poolsWithout.computeIfAbsent(without, _ -> anywhere.within(id -> !without.contains(id)));
     }
 
     private Placement pool(Wave wave) {
         return wave.spec.onto().isEmpty()
                 ? anywhere
-                : pools.computeIfAbsent(wave.id, _ -> anywhere.within(wave::allows));
+                : pools.computeIfAbsent(wave.id, _ -> wave.pool().avoiding(avoided));
     }
 }

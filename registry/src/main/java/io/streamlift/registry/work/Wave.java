@@ -12,6 +12,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.registry.placement.OntoTable;
+import io.streamlift.registry.placement.Placement;
 import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.FeedTable;
 import io.streamlift.registry.table.Globals;
@@ -201,6 +202,11 @@ public final class Wave {
 
     boolean hasOntoOf(Wave other) {
         return onto.equals(other.onto);
+    }
+
+    /** The nodes of {@code onto}, as they are now. */
+    Placement pool() {
+        return ontoTable.pool(nodes.placement());
     }
 
     /** A wave that selects by node has one sender, whose streams must be spread over all the nodes of {@code onto}. */

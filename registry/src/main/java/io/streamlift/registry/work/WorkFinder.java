@@ -134,7 +134,9 @@ public final class WorkFinder {
         if (target.isEmpty()) {
             return request.avoid().isEmpty() ? target : choice.target(targets, stream, shape);
         }
-        return request.stragglers().isEmpty() ? target : passOverStragglers(choice, stream, shape, target);
+        return target.count(request.stragglers()::contains) == 0
+                ? target
+                : passOverStragglers(choice, stream, shape, target);
     }
 
     /** One at a time, since some may be the only nodes of their zones. */

@@ -34,6 +34,17 @@ class OntoTableTest {
     }
 
     @Test
+    void theChosenNodesAreFoundOnceForEachPlacementAndAnyMayThenBeAvoided() {
+        Placement all = placement(id -> id == 31, id -> id == 33);
+        NodeList avoided = NodeList.of(4, 35);
+
+        assertThat(table.pool(all)).isSameAs(table.pool(all));
+        assertThat(table.pool(all).avoiding(avoided).sites())
+                .isEqualTo(all.avoiding(avoided).within(OntoTableTest::isChosen).sites());
+        assertThat(table.pool(placement(_ -> false, _ -> false)).accepts(31)).isTrue();
+    }
+
+    @Test
     void whatIsKeptEqualsWhatWouldBeBuiltAfresh() {
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < 30; step++) {
