@@ -50,3 +50,5 @@ Each node then lost three peers a second. The streams that stopped, as far as th
 
 **The questions.** Now that [lateness makes no more work](lateness-makes-no-work.md), do the same 1,000 starved nodes end their wave, and repair the loss of a machine under load? If a stream stays unavailable, why?
 Forty-eight nodes on one machine did not show the first run's failure, so only the same 30 machines can say.
+
+**The question for a third run.** Do the wave's stalls and failed appends go with their fixes? Both need the load and all 1,000 nodes.

@@ -312,7 +312,7 @@ public final class MoveScheduler {
                 || !item.target().all(node -> shard.membership.view().node(node) != null)) {
             return false;
         }
-        if (item.target().all(shard.peers::isAlive)) {
+        if (item.target().all(shard.peers::answersInTime)) {
             return true;
         }
         // The registry may well hear from a node that this one cannot reach, and would offer it for ever.

@@ -286,7 +286,7 @@ public final class Move {
     }
 
     private boolean isSteady(LeaderTerm term) {
-        boolean synced = plan.next().all(node -> term.members().isSynced(node) && shard.peers.isAlive(node));
+        boolean synced = plan.next().all(node -> term.members().isSynced(node) && shard.peers.answersInTime(node));
         return timing.isSteady(synced, synced && isRepair());
     }
 
@@ -296,7 +296,7 @@ public final class Move {
                 && replica.state().copyBytes()
                         < (shard.pacer.caps.binds(replica.moveJob()) ? CAPPED_SHORT_BYTES : SHORT_BYTES)
                 && shard.setbacks.count(replica.stream()) == 0
-                && plan.next().all(shard.peers::isAlive);
+                && plan.next().all(shard.peers::answersInTime);
     }
 
     public void verified(int node, boolean intact) {

@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
+import io.streamlift.protocol.registry.InternalStreams;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.storage.DamagedException;
 import java.time.Duration;
@@ -228,7 +229,8 @@ final class Excuses {
 
     private boolean mayBeOwedAThirdMember(SimStream stream) {
         return stream.record().factor() == 2
-                && (cluster.exclusions().lastEpochOf(stream) > 0
+                && (InternalStreams.contains(stream.name())
+                        || cluster.exclusions().lastEpochOf(stream) > 0
                         || stream.record().recovery().epoch() > 0);
     }
 
