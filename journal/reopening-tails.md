@@ -56,8 +56,10 @@ One node had a third of a core, 5,000 appends a second, and 40,000 tails to open
 | | appends refused | slowest append, s | tails opened |
 |---|--:|--:|---|
 | 0.4.0 | 96,777 | 15.9 | all, in 29 s |
-| Yielding from 256 open appends, down to 480 a second | 0 | 0.5 | 22,754; the rest reached their deadline of 30 s |
-| **From 512, down to 640 a second** | M7ROW |
+| **Yielding from 256 open appends, down to 480 a second** | 0; 0 | 0.5; 0.7 | 22,754; 35,895. The rest reached their deadline of 30 s |
+| Yielding only from 512, down to 640 a second | 37,660 | 7.4 | 18,670 |
+
+The machine's other load varied much between these runs, so the last row may be unfair. We kept the rule that protects appends more.
 
 So on a starved node the cost falls on new subscribers, who are told that time ran out and must subscribe again.
 
