@@ -9,3 +9,6 @@
 **Fix.** An overload begins only once the queue has also stood for ten ticks of an open connection. A stall counts as one tick.
 
 **Test.** `OverloadTest.aBurstThatTheClientsOwnStallHasGatheredIsNotRefused`. It has not been run again on separate machines.
+
+**A test that depended on the machine's speed.** `SocketsTest.everyThreadGetsItsOwnAnswersWhileConnectionsAreCut` failed once on crowded cores, before this fix. Its log does not say how the appends ended. With a twelfth of a core, a copy of it had nearly all its appends refused as "overloaded", on 0.4.0 too.
+This fix does not rule that out. The test sends 40,000 appends at once to a node that never grants more than 32, and the client is meant to refuse such a queue if it drains slowly. The test now says that it would rather wait, and still requires the right answer to every append. With a third of a core, both forms passed nine times of nine.

@@ -40,9 +40,11 @@ class SocketsTest {
         try (FakeNode node = new FakeNode(() -> SocketsTest::echoExpectedPosition);
                 StreamliftClient client = StreamliftClient.connect(
                         ClientOptions.of(node.address()).withConnectionsPerNode(2))) {
+            // This node never widens its window, so on a slow machine a burst that will not wait is rightly refused.
+            StreamliftClient patient = client.waitingForRoom();
             CompletableFuture<List<Long>> wrong = CompletableFuture.supplyAsync(() -> IntStream.range(0, 40_000)
                     .parallel()
-                    .mapToObj(i -> client.append("s" + i, i, ONE_EVENT)
+                    .mapToObj(i -> patient.append("s" + i, i, ONE_EVENT)
                             .thenApply(result -> result.equals(new AppendResult.Appended(i, i + 1L)) ? -1L : i))
                     .toList()
                     .stream()
