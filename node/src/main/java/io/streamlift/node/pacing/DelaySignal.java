@@ -27,6 +27,7 @@ final class DelaySignal {
      */
     private static final double NOISY_MARGIN_NANOS = 50_000_000;
 
+    /** With its way to the client and back, a wait this long is past what any append's 99th percentile should be. */
     private static final long LONG_NANOS = 15_000_000;
 
     /** In a step with fewer waits than this, each counts as one of this many. */

@@ -51,6 +51,21 @@ class WavesTest {
     }
 
     @Test
+    void theLastStreamsAreGivenLittleOfWhatIsLeftUntilTheDeadline() {
+        int worker =
+                scene.record(scene.createAtHome("a", 1).getFirst()).quorum().get(0);
+        scene.startWave(to("a", 3).withFinishIn(60_000));
+
+        scene.pass(50_000);
+        assertThat(scene.beat(scene.node(worker)).jobs().getFirst().millisLeft())
+                .isEqualTo(1_000);
+
+        scene.pass(20_000);
+        assertThat(scene.beat(scene.node(worker)).jobs().getFirst().millisLeft())
+                .isEqualTo(3_000);
+    }
+
+    @Test
     void upgradesAreLimitedAndLeaveRoomForADrain() {
         IntStream.range(0, 64).forEach(number -> scene.startWave(to("p" + number, 3)));
 
