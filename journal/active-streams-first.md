@@ -55,3 +55,18 @@ These are single runs on shared cores, of Hearthline with a fifth of its history
   their nodes would have had to copy about 45 MB/s, which is twice what leaves the p99 alone.
 
 A demoted node needs no rule of its own here. Each node moves its own active streams first, all at the same time, and demotion does not lower its pace.
+
+## Side by side
+
+At full size, a wave's first 40 s copied half of its bytes and made 2% of its moves. Under a deadline the registry, which is the bottleneck, stood idle for 70 s. Active and idle streams now share the pace by the work that each has left, and the active ones get a quarter more.
+[The old order is a patch](variants/active-streams-before-idle-ones.patch).
+
+Giving the active streams a share of their own was not enough. Three more things kept the idle ones waiting, and each hid the next:
+
+1. The pass by name began only after the first round of active streams. A preload in the last two minutes makes tens of thousands of a node's streams active, and we infer that this made that round take 22 s. The pass now begins after the round's first page.
+2. The short copies of active streams were charged to the idle ones' turns.
+3. The pass fetches more only while under 4,096 streams wait, and the active ones counted. They no longer do.
+
+With all three mended, three nodes on ten busy cores each made 150 to 470 moves a second and copied 7 to 13 MB/s from the wave's tenth second to its thirtieth. They ended at about 900 moves and 3 MB/s. That is one run. In the old order, seven nodes together made about 100 moves a second or fewer for the first 20 s.
+
+**No gain in the p99 was shown.** [The runs that compared the orders](quick-waves.md) still had the third fault. The new order was kept for the registry's sake. Without the hot streams, four fifths of the appends were at factor 3 after half of the wave in both orders. After four tenths it was 45 to 54%, against 68%, and the finished order should be later still.

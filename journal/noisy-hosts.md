@@ -20,3 +20,14 @@ One run of the twentieth with the second form met a host that stole 7.6%, and it
 
 **The price.** One step counts for at most 10%. So a machine with over 3.3% of long waits at the floor never blames the wave, even if it is only too small. It has missed the limits by far already, and only a cap slows its wave.
 Hosts whose stalls stay under 15 ms are still taken for the wave's doing.
+
+## The margin follows the deviation
+
+`HostNoise` has since been removed. Both parts of its price came due at full size: it could not blame a wave on the worst hosts, and the median sender still ended at 157 s. We infer that a small rise in all waits triples the share over 15 ms, so that the calmer nodes blamed the wave.
+
+Each wait's margin is now at least four times the mean deviation of its p99, as with TCP's retransmission timeout. The deviation is learnt at rest or at the floor, and under more work it can only fall, over about a minute.
+Where the swings alone reach 18 ms, the wave may also double the p99, by at most 50 ms. The worst hosts set the cluster's p99, so they get the least in proportion. There are no separate floors for noisy hosts any more.
+
+**Two forms failed their tests.** A flat 50 ms let a wave triple a p99 of 20. And a disk whose every flush took half a second was learnt as noise, as in the first form of `HostNoise`, so such a disk still rules noise out.
+
+**Evidence.** `RateControllerTest` keeps its earlier noisy hosts, and has two more: one that stalls 8% of its waits, and one whose stalls stay under 15 ms. [On separate machines](quick-waves.md#on-separate-machines), with the flat 50 ms, the wave took 98 and 105 s against 125 and 145. Those runs also had a shorter aim, so the margin's own gain is not known.

@@ -1,0 +1,22 @@
+# A node went on copying for a wave while it had appends refused
+
+**Found by** a run at full size, and an outside test of a hot stream whose owner has an eighth of a core.
+
+**Symptom.** Nodes that had cut their clients' windows still copied 8 to 20 MB a second. In the outside test, 4,400 to 7,700 appends were refused in a wave's first seconds.
+
+**Cause.** The pace had floors that nothing but a slow node overruled. `CopyAllowance` sent each sync node as much as was appended, outside every budget. And [`HostNoise`](../noisy-hosts.md) could not blame a wave above 3.3% of long waits.
+
+**Fix.** While its window is cut, a node sends nothing for a wave, forfeits the allowance, and grants its peers next to nothing. No deadline overrides that. A loaded node also forfeits the allowance while it eases into a wave.
+After 30 s of unbroken overload the wave goes on as on a slow node, since moving streams away may be the cure. `HostNoise` is gone.
+
+**Cost.** A wave with a deadline can be late by as long as its nodes are overloaded.
+
+**Tests.** `PacerTest`, and `RateControllerTest.stallsThatItsWorkCausesHoldItBackHoweverOftenTheHostStalls`. Neither was run against the old code.
+
+## What is still open
+
+**The outside test still fails**, with 1,900 to 15,400 appends refused in the runs that counted them. The copy is no longer the cause: in one run the owner had copied nothing by the time that 8,000 were refused, and in another it later copied 10 MB a second with none refused.
+
+A profile of the owner's loop showed 200 classes being loaded and 60 deoptimizations in the wave's first three seconds. The loop gets 120 ms a second, and already uses all of it. [The rehearsal](../warming-up.md) should prevent that, but it pauses while the node has work and no core is idle, and we infer that it had not run. An earlier wave of other streams did not cure it, in one run.
+
+The next thing to try is to let the rehearsal go on slowly on a busy node, or to run its first wave before the node serves.
