@@ -31,7 +31,7 @@ In the last run the machine's processors waited 159 s for their host, against 5 
 
 - **The eight waves of 72 to 80 s all missed the limits.** The best was 0.3 ms over for all streams, and 1.1 over for a hot one.
 - **Bytes do more harm than moves.** At 6,000 to 7,700 moves a second, late in a wave, the p99 of each 5 s was mostly 6 to 7.5. While the hot and the long streams were copied it was 7.5 to 10.
-- **A hot stream has almost no margin.** Its p99 is 5.1 to 6.5 before the wave begins, and its limit 6.1 to 7.2.
+- **A hot stream has almost no margin.** On a calm host its p99 is 5.0 to 6.5 before the wave begins, and its limit 6.1 to 7.2.
 - **Halving the margin hardly slowed the wave.** A node's own timing misses most of what a client sees, so feedback cannot find the limit, and the aim has to.
 
 ## On separate machines

@@ -2,7 +2,7 @@
 
 **Found by** a run at full size, and an outside test of a hot stream whose owner has an eighth of a core.
 
-**Symptom.** Nodes that had cut their clients' windows still copied 8 to 20 MB a second. In the outside test, 4,400 to 7,700 appends were refused in a wave's first seconds.
+**Symptom.** Nodes that had cut their clients' windows still copied 8 to 20 MB a second. In the outside test, 5,300 to 7,700 appends were refused in a wave's first seconds.
 
 **Cause.** The pace had floors that nothing but a slow node overruled. `CopyAllowance` sent each sync node as much as was appended, outside every budget. And [`HostNoise`](../noisy-hosts.md) could not blame a wave above 3.3% of long waits.
 
