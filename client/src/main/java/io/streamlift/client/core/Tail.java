@@ -5,6 +5,7 @@ import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.stream.StreamName;
+import java.util.Comparator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,19 @@ public final class Tail extends StreamCall {
     /** The window starts at this, and doubles while deliveries fill it and the caller keeps up, as TCP's does. */
     private static final int FIRST_WINDOW_BYTES = 128 << 10;
 
+    /** A tail that was given an event within this long before it lost its node is likely to be owed another. */
+    private static final long BUSY_MILLIS = 3_000;
+
+    static final Comparator<Tail> BUSIEST_FIRST =
+            (one, other) -> Long.compare(other.deliveredMillis, one.deliveredMillis);
+
     private final boolean create;
     private final int mostWindowBytes;
     private final long timeoutMillis;
     private int windowBytes;
     private long nextPosition;
     private boolean announced;
+    private boolean wantsEventBefore;
 
     /** Whether the stream is known to have reached {@link #nextPosition}. A caller may also start beyond the end. */
     private boolean reached;
@@ -59,6 +67,16 @@ public final class Tail extends StreamCall {
     private boolean wasDeferred;
 
     private boolean deferred;
+
+    /** See {@link #isUrgent}. */
+    private boolean urgent;
+
+    private long deliveredMillis = Long.MIN_VALUE;
+
+    /** See {@link #sendScout}. A tail has at most one of the two. */
+    private @Nullable Tail scout;
+
+    private @Nullable Tail sender;
 
     /** Delivered to the caller and not yet consumed. */
     private long heldBytes;
@@ -109,9 +127,15 @@ public final class Tail extends StreamCall {
         onTruncated = firstKeptPosition;
     }
 
+    /** Asks that its first opening name the event before its start. */
+    public void askForEventBefore() {
+        wantsEventBefore = true;
+    }
+
     /** Ends the tail. The caller hears nothing more of it. */
     public void cancel() {
         finishSilently();
+        recallScout();
         detached(true);
     }
 
@@ -120,7 +144,8 @@ public final class Tail extends StreamCall {
         link = on;
         lastAttemptFailed = false;
         id = attemptId;
-        creditBytes = Math.max(0, windowBytes - heldBytes);
+        Tail holder = sender == null ? this : sender;
+        creditBytes = Math.max(0, holder.windowBytes - holder.heldBytes);
         return new Request.Subscribe(
                 id,
                 stream,
@@ -132,12 +157,17 @@ public final class Tail extends StreamCall {
                 isLazy(),
                 lastEvent,
                 user,
-                announced && !reached ? Request.Subscribe.UNCHECKED : seenInEpoch);
+                announced && !reached ? Request.Subscribe.UNCHECKED : seenInEpoch,
+                wantsEventBefore && !announced);
     }
 
     @Override
     void answered(Response response, Link on, Dispatcher dispatcher) {
-        if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
+        if (sender != null && response instanceof Response.Subscribed) {
+            sender.replace(this);
+            sender.answered(response, on, dispatcher);
+        } else if (open && response instanceof Response.Delivery delivery && delivery.firstPosition() == nextPosition) {
+            deliveredMillis = dispatcher.polledMillis();
             deliver(delivery);
         } else if (response instanceof Response.Subscribed subscribed && isBeyondAShortenedEnd(subscribed)) {
             detached(true);
@@ -161,6 +191,92 @@ public final class Tail extends StreamCall {
     void deferred() {
         wasDeferred = true;
         deferred = true;
+    }
+
+    /**
+     * Whether events are likely to be waiting for it, so that it goes ahead of tails that are new or idle. They are if it has just been
+     * given some, or if its leader has sent it away, since a stream that nobody uses seldom changes its leader.
+     */
+    boolean isUrgent() {
+        return urgent;
+    }
+
+    /** It leaves together with all the others of its connection, which says nothing of its stream. */
+    void lostItsNode(long sinceMillis) {
+        interrupted(sinceMillis);
+        urgent = deliveredMillis >= sinceMillis - BUSY_MILLIS;
+    }
+
+    boolean isOpenOn(Link on) {
+        return open && on.equals(link);
+    }
+
+    /**
+     * Makes a copy of this open tail, to look for another node while its own is silent. The tail takes the copy's place once a node opens
+     * that, and ends if the copy fails. The copy delivers nothing itself. See journal/reopening-tails.md.
+     */
+    Tail sendScout(long unservedSinceMillis) {
+        Tail copy = new Tail(
+                stream,
+                nextPosition,
+                reached,
+                seenInEpoch,
+                lastEvent,
+                create,
+                user,
+                mostWindowBytes,
+                deadlineMillis,
+                timeoutMillis,
+                this::scoutFailed);
+        copy.sender = this;
+        copy.announced = true;
+        copy.starved = starved;
+        copy.deliveredMillis = deliveredMillis;
+        copy.takeProgressOf(this);
+        copy.open = true;
+        copy.lostItsNode(unservedSinceMillis);
+        copy.open = false;
+        scout = copy;
+        return copy;
+    }
+
+    boolean hasScout() {
+        return scout != null;
+    }
+
+    void recallScout() {
+        Tail recalled = scout;
+        if (recalled != null) {
+            scout = null;
+            if (recalled.sentFrom != null) {
+                recalled.sentFrom.answered(recalled, false);
+            }
+            recalled.cancel();
+        }
+    }
+
+    private void scoutFailed(Response failure) {
+        scout = null;
+        detached(true);
+        finish(failure);
+    }
+
+    /** Leaves its node, for the attempt that its scout has made. */
+    private void replace(Tail arrived) {
+        scout = null;
+        arrived.finishSilently();
+        detached(true);
+        takeProgressOf(arrived);
+        link = arrived.link;
+        id = arrived.id;
+        creditBytes = arrived.creditBytes;
+    }
+
+    private void takeProgressOf(Tail other) {
+        route = other.route;
+        deadlineMillis = other.deadlineMillis;
+        sentMillis = other.sentMillis;
+        setbacks = other.setbacks;
     }
 
     @Override
@@ -242,6 +358,7 @@ public final class Tail extends StreamCall {
         nextPosition = subscribed.from();
         if (!open) {
             open = true;
+            urgent = true;
             starved = nextPosition < subscribed.end() && heldBytes == 0;
             wasDeferred = false;
             on.keep(id, this);

@@ -5,52 +5,50 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimTail;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
 import io.streamlift.sim.world.Wire;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** What a client suffers though every node is sound. */
 @ExtendWith(ExpectedToFail.class)
 class ClientIssues {
+    private static final int PROBES = 100;
+
     private final SimulatedCluster cluster = SimulatedCluster.of(1, "a", "b");
-    private final SimNode owner = cluster.node("a");
-    private final SimStream stream = cluster.createStreamOn("a");
-    private final SimStream crowded = cluster.createStreamOn("a");
 
     @Test
-    void noDeliveryWaitsBehindIdleTailsWhenItsClientLeavesARelay() {
-        Wire direct = cluster.client().endpoint().to(owner.endpoint());
+    void aQuietStreamsNextEventDoesNotWaitBehindIdleTailsThatAreBeingReopened() {
+        SimStream crowded = cluster.createStreamOn("a");
+        List<SimStream> quiet =
+                Stream.generate(() -> cluster.createStreamOn("a")).limit(PROBES).toList();
+        Wire direct = cluster.client().endpoint().to(cluster.node("a").endpoint());
         direct.cut(Wire.Cut.DROPS);
         crowded.appendAndAwaitAck("first");
         IntStream.range(0, 20_000).forEach(_ -> crowded.subscribe(1));
-        SimTail tail = stream.subscribe(0);
+        List<SimTail> tails = quiet.stream().map(stream -> stream.subscribe(0)).toList();
+        SimTail witness = crowded.subscribe(0);
         cluster.runFor(ofSeconds(10));
-        assumeTrue(deliversPromptly(tail), "on the relay");
+        assumeTrue(witness.nextPosition() == 1, "on the relay");
 
         direct.mend();
         // With this round trip the client reopens about 10,000 tails a second.
         direct.lagBy(ofMillis(100));
 
-        assertThat(deliversPromptly(tail))
-                .as("every delivery comes within a second")
-                .isTrue();
-    }
-
-    /** Appends for ten seconds, and says whether each event reached the tail within one. */
-    private boolean deliversPromptly(SimTail tail) {
-        long first = tail.nextPosition();
-        boolean prompt = true;
-        for (int sent = 1; sent <= 100; sent++) {
-            var _ = stream.append("x");
+        for (int probe = 0; probe < PROBES; probe++) {
+            var _ = quiet.get(probe).append("x");
             cluster.runFor(ofMillis(100));
-            prompt &= tail.nextPosition() > first + sent - 10;
+            if (probe >= 9) {
+                assertThat(tails.get(probe - 9).nextPosition())
+                        .as("a second after append %d", probe - 9)
+                        .isEqualTo(1);
+            }
         }
-        return prompt;
     }
 }
