@@ -52,3 +52,44 @@ Each node then lost three peers a second. The streams that stopped, as far as th
 Forty-eight nodes on one machine did not show the first run's failure, so only the same 30 machines can say.
 
 **The question for a third run.** Do the wave's stalls and failed appends go with their fixes? Both need the load and all 1,000 nodes.
+
+Both runs had the machines, the JVM's options and the load of the first, with one connection from each runner to each node. The second ran at `9c322fe9a`. The third ran at `dba179b8c`, which also has other changes to waves, and its hosts stole less.
+So the difference between the two is not that of one change. Their summaries are [here](runs/machines/a-thousand-nodes-second.txt) and [here](runs/machines/a-thousand-nodes-third.txt).
+
+**Both ended their waves and their repairs, and every check held.** No stream stayed unavailable, so there was none to trace. **But appends suffered more in the wave than in the first run, and some failed.**
+
+| | first | second | third |
+|---|---|---|---|
+| s for the waves of 2 million streams | not ended after 482 | 267 | 158 |
+| s until half had moved; 90%; 99% | 190; 250; 300 | 110; 175; 205 | 70; 95; 110 |
+| append p99 before the wave; in it, ms | 256; 713 | 291; 1,622 | 66; **2,327** |
+| appends that failed in the wave | 0 | **226** | **178** |
+| stolen from the median machine in it, % | 9.5 | 7.7 | 5.0 |
+| the runners' lag p99 in it, ms | 71 | 18 | 19 |
+| streams that lost a replica with one machine of 34 nodes | about 200,000 | 210,783, under load | 175,506, under load for the first 19 s |
+| s from the loss until all were repaired, with 60 of grace | never | 105 to 114 | 74 to 83 |
+| moves for that repair | roughly 300,000 | 210,783 | not counted |
+| operations that failed after the loss | nearly 2,500 | 0 | 0 |
+| slowest append to a stream at factor 3, ms | | 4,260 | 864 |
+| events read back | 2.8 million, and not all | 7.1 million | 3.1 million |
+
+With so much stolen and such a lag, no latency here settles a target.
+
+| the median node after the repair, with no load | first | second |
+|---|---|---|
+| frames that it sent to peers each second | 720 | 305 |
+| peers that it lost each second | 3 | 0.01 |
+| share of a core | 15% | 10% |
+| idle share of its machine | 8% | 31% |
+
+**Where the second wave's time went.** The machines were over 90% busy whenever moves were made, so the limit is their processors, at about 22,000 streams a second or 90 s in all. The median sender was held by its own pace for 6% of the time, by its targets for 2% and by the registry's commands for 0.2%.
+For about 65 s the nodes [waited for the registry to find them work](bugs/work-is-found-for-nodes-that-have-left.md). The last 1% took a minute, and its status named only streams that needed a slow node. The third wave had no such stall. Its last 15 streams stood still for about 30 s, and ended before we could look at them.
+
+### What is still wrong
+
+**The start of a wave overloads these machines.** In the third run the median append took 594 ms in the wave's first ten seconds, while only 180 streams a second were moved. The 33 nodes of a machine all begin at once, in code that they have never run, and each sets its first pace as if it had cores of its own. That is a guess, since no node was profiled.
+
+**The failed appends that the runners named were all to streams that were moving onto the 20 new nodes**, apart from refusals in the first second of the load. They ended "unknown", since those nodes did not answer. Each has a quarter of a core and hundreds of senders, and the registry listed such a node as down about a dozen times in each run.
+
+- **A wrong guess.** We thought that the longer limit until a peer is down had let senders begin moves with targets that were already late. It had, and that is mended. But the third run failed nearly as many.
+- **It may still be a cost of that limit**, since the first run failed none, or of a wave that runs two to three times as fast. No run tells those apart.

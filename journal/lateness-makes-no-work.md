@@ -18,6 +18,7 @@ The rule is now that a timeout may slow a retry, but never discards progress or 
 - **So takeovers do not go by it.** The review proposed to multiply every limit. But a flapping peer would then have delayed the failover of a healthy one whose disk had stalled, or whose link was cut in one direction. A peer that has owed a pong for 600 ms is now silent whatever else it sends, and silence permits a takeover.
   What waits for the longer limit is what costs work: aborts, resignations, passing a member over, and the sweeps after a return.
 - **Nor does the choice of a wave's targets.** At first it did, and `StragglersTest` failed: a target that stopped for a second at a time was no longer lost, and so got its whole share of the streams.
+- **Nor does new work.** No move is planned, and none goes joint, with a target whose pong is overdue. We missed that at first.
 - **The first false alarm changes nothing**, and neither does a broken connection or a wait of over 4 s. One pause, restart or partition leaves healthy machines as they were.
 - **A fit node keeps its floor for repairs.** Otherwise one flapping peer would slow the repair of every node that it talks to.
 - **The floor still eases when a repair is ahead**, and may make up for a slow start, by as much as would have ended it in 30 s.
@@ -27,6 +28,12 @@ The rule is now that a timeout may slow a retry, but never discards progress or 
 
 One seed in twelve now ends with a storm on nodes whose every task takes 20 to 200 times as long, and no healing ends that. It comes last and has dice of its own, so all that a seed did before is unchanged.
 Three of the first thirty failed, and all three failures were the checker's. It gave a slow node 50 ms to answer its inspections, and now gives it 2 s. And the storm took a disk from streams that an earlier drill had left waiting for a recovery, so it no longer follows that drill.
+
+Then 250 other seeds were run with the share raised to all. The 182 that reached that storm passed it. Two failed earlier, because the simulator's operator did not know that the feed's streams are owed a third member, and so did not obey a right refusal of the registry.
+
+## On machines
+
+[A thousand nodes now end their wave and their repair](a-thousand-nodes.md#the-second-run). That shows these changes together, and with the two fixes of the first run. Failover and repair on healthy machines were not timed again, except by the simulator's tests.
 
 ## What is left
 

@@ -17,6 +17,6 @@
 | Streams moved in 82 s | 891,000 | 819,000 |
 | Slowest eight seconds after the first ten, streams a second | not measured | 6,500 |
 
-The first pair of waves went to factor 4 and the second to factor 5, so the second copied more. Neither had appends, and we saw no stall in either. So this shows the saving, but not that the stalls are gone.
+The first pair of waves went to factor 4 and the second to factor 5, so the second copied more. Neither had appends, and we saw no stall in either. So this shows only the saving. A third run, with the load, had no stall, and no status timed out in it.
 
 **Tests.** The last of `SeparateQueriesTest`, and the second of `OntoTableTest`.
