@@ -7,7 +7,9 @@
 **Cause.** The pace had floors that nothing but a slow node overruled. `CopyAllowance` sent each sync node as much as was appended, outside every budget. And [`HostNoise`](../noisy-hosts.md) could not blame a wave above 3.3% of long waits.
 
 **Fix.** While its window is cut, a node sends nothing for a wave, forfeits the allowance, and grants its peers next to nothing. No deadline overrides that. A loaded node also forfeits the allowance while it eases into a wave.
-After 30 s of unbroken overload the wave goes on as on a slow node, since moving streams away may be the cure. `HostNoise` is gone.
+Once the pauses add up to 15 s, the wave goes on at its floor, since moving streams away may be the cure. `HostNoise` is gone.
+
+**The first fix made a new bug.** It counted only unbroken overload, so a window that was cut again and again paused the wave without limit, while a hot stream's backlog grew. An outside test of a promotion on a starved owner then did not end its wave in 180 s, where it had taken 81 to 100. The pauses are now summed, and calm earns them back a tenth as fast.
 
 **Cost.** A wave with a deadline can be late by as long as its nodes are overloaded.
 

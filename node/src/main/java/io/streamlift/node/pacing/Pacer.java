@@ -36,8 +36,11 @@ public final class Pacer {
     /** What a node grants while it holds its clients back. It is too little to matter, and tells senders that no deadline overrides it. */
     static final double NEXT_TO_NOTHING = 1 << 10;
 
-    /** A wave that has yielded for this long is not what overloads the node, and may be the cure. It then goes on as on a slow node. */
-    private static final long MOST_YIELD_MILLIS = 30_000;
+    /** A wave that has yielded for this long in all is not what overloads the node, and may be the cure. It then goes on at its floor. */
+    private static final long MOST_YIELD_MILLIS = 15_000;
+
+    /** Calm earns that time back so many times more slowly. A hot stream's copy must converge on a node whose window is cut again and again. */
+    private static final long CALM_PER_YIELD = 10;
 
     /** A slow node takes this share of its floor for repairs. */
     private static final double SLOW_REPAIR_SHARE = 0.15;
@@ -142,7 +145,8 @@ public final class Pacer {
 
     private long sequence;
     private double spent;
-    private long overloadedMillis;
+    private boolean overloaded;
+    private long yieldedMillis;
     private int stepsInTurn;
     private boolean scheduled;
 
@@ -277,7 +281,7 @@ public final class Pacer {
 
     /** Whether the node holds its clients back, so that only repairs may copy history. */
     private boolean isYielding() {
-        return overloadedMillis > 0 && overloadedMillis <= MOST_YIELD_MILLIS;
+        return overloaded && yieldedMillis < MOST_YIELD_MILLIS;
     }
 
     /** The rate at which each peer may send repairs, whatever the strain. */
@@ -301,15 +305,16 @@ public final class Pacer {
         longWork.weight = Math.clamp(ACTIVE_HASTE * rates.activeToIdle(), LEAST_ACTIVE_WEIGHT, MOST_ACTIVE_WEIGHT);
         activeStarts.weight = longWork.weight;
         busyGiants.weight = BUSY_GIANTS_WEIGHT * (longWork.weight + shortWork.weight);
-        overloadedMillis = load.holdsClientsBack() && budgets.isPaced() ? overloadedMillis + elapsedMillis : 0;
+        overloaded = load.holdsClientsBack() && budgets.isPaced();
+        yieldedMillis = Math.clamp(
+                yieldedMillis + (overloaded ? elapsedMillis : -elapsedMillis / CALM_PER_YIELD), 0, MOST_YIELD_MILLIS);
         pace.setOwnFloor(rates.floor());
         pace.setAim(rates.aim());
-        double ownRate = pace.ownRate() * (pace.isUnderLoad() ? waves.easedShare() : 1);
+        double ownRate = (overloaded ? rates.floor() : pace.ownRate()) * (pace.isUnderLoad() ? waves.easedShare() : 1);
         host.favourAppends(pace.isUnderLoad() && waves.isUnderWay());
         // A deadline overrides feedback, but nothing is gained by flooding a node that is slow or overloaded.
         budgets.setRates(
-                isYielding() ? NEXT_TO_NOTHING : isThrottled() ? 2 * TRICKLE : ownRate,
-                isThrottled() ? 0 : rates.due());
+                isYielding() ? NEXT_TO_NOTHING : isSlow() ? 2 * TRICKLE : ownRate, isThrottled() ? 0 : rates.due());
         stats.set(Stat.COPY_BUDGET_BYTES_PER_SECOND, (long) budgets.totalRate());
     }
 
@@ -467,7 +472,7 @@ public final class Pacer {
     }
 
     private boolean isThrottled() {
-        return isSlow() || overloadedMillis > 0;
+        return isSlow() || overloaded;
     }
 
     private boolean isSlow() {

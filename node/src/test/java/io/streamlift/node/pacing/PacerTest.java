@@ -53,11 +53,24 @@ class PacerTest {
     }
 
     @Test
-    void aWaveGoesOnSlowlyIfTheOverloadOutlastsItsPause() {
+    void aWaveGoesOnAtItsFloorIfTheOverloadOutlastsItsPause() {
         beginCopy(false);
         var _ = copiedIn(50, true);
 
-        assertThat(copiedIn(10, true)).isBetween(1L << 20, 6L << 20);
+        assertThat(copiedIn(10, true)).isBetween(10L << 20, 240L << 20);
+        assertThat(pacer.withholdsAllowance()).isFalse();
+    }
+
+    @Test
+    void aWindowThatIsCutAgainAndAgainDoesNotPauseAWaveForEver() {
+        beginCopy(false);
+        for (int spell = 0; spell < 10; spell++) {
+            var _ = copiedIn(3, true);
+            var _ = copiedIn(3, false);
+        }
+        var _ = copiedIn(1, true);
+
+        assertThat(copiedIn(2, true)).isGreaterThan(4 << 20);
         assertThat(pacer.withholdsAllowance()).isFalse();
     }
 
