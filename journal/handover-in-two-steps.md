@@ -38,3 +38,33 @@ Appends that waited for one stream's ids counted as a backlog of the node, which
 ## A wrong guess
 
 `StarvedLeaderTest` failed after this change, and we blamed the deferring. The trace was the same without it. The test had passed for two seeds of twelve before, by luck, and [the client had to be fixed](bugs/appends-stranded-at-a-relieved-leader.md).
+
+## Measured
+
+A stream at factor 3 had 900,000 recent ids and 4,000 appends a second. Its leader was killed, and came back 4 s later on half a core. The two builds ran in turn three times on a quiet 32-core machine, with four such rounds in each run. The newer one also had that day's other changes. Times are the slowest append of a round, in ms. No append failed, the load lagged by at most 17 ms, and the processors waited under 0.7 s for the host in each run.
+
+| | before (7cc122e0) | after |
+|---|---|---|
+| The hot stream when the node returns: least; median; most | 215; 3,325; 5,090 | 169; 226; 338 |
+| Rounds with an append of over 2 s | 7 of 12 | 0 of 12 |
+| Other streams then: median; most | 1,189; 2,065 | 481; 745 |
+| The hot stream in the failover: median; most | 147; 369 | 202; 370 |
+
+So the hot stream meets its targets of 500 ms and 2 s there. Other streams missed the 500 ms in five rounds, which was not traced. The failover is no faster, since the next in line had the ids before too.
+
+**The promotion on crowded hosts is shown only in part.** With a sixth of a core for the owner and a third for the others, the slowest append around the promotion took 353 ms, and none failed. That is one run, on a busy machine, and was not compared with the build before. With an eighth of a core, as in the test that found the bug, no run passed:
+
+- In five, the owner refused appends before the wave had begun, so they showed nothing. The machine was very busy.
+- One had the 469 refusals described above, before their fix.
+- In one, all three nodes became slow at the promotion, and appends took up to 9 s. We suspect the shared disk, and did not confirm it.
+- In three, the move did not end within three minutes. A change to the pacer had paused the copy whenever the owner's window was cut, and has since been bounded. In one of the three the move was also aborted three times, once under its joint ballot. The reasons were not recorded.
+
+## Racing writers after an outage
+
+`workloads/racers-after-an-outage.json` ran in the same turns, on eight cores. Nothing was changed for it, and its cause was not traced. It still misses its 2 s.
+
+| slowest append, in s | before | after |
+|---|---|---|
+| Of those begun in the outage of 12 s | 20.6; 21.1; 23.3 | 21.8; 21.0; 19.0 |
+| Of those begun after it | 8.5; 9.0; 11.2 | 9.9; 8.9; 6.9 |
+| To streams with no failed node | 3.6; 4.6; 4.5 | 3.5; 2.8; 2.3 |

@@ -13,6 +13,6 @@
 
 **Test.** `LoadMonitorTest.aStarvedHostLeavesTheWindowOpen` and `aCrowdFromOneConnectionIsCutNoFurtherThanEndsIt`.
 
-**Measured only on a busy machine, and not in turn.** With a sixth of a core, one run then kept the whole window and refused nothing. With an eighth, the loop never slept and requests lay unread for half a second. That node was truly overloaded, and had appends refused before and after.
+**Measured only on a busy machine, and not in turn.** With a sixth of a core, one run then kept the whole window and refused nothing. With an eighth, the loop never slept and requests lay unread for half a second. That node was truly overloaded, and had appends refused before and after. The cut for such unread requests still goes down to 32.
 
 **Cost.** A starved node that really is overloaded keeps a longer queue. In the simulator, a node with a twentieth of its speed had a p50 of 280 to 350 ms where it had had 190 to 230, and refused nothing either way.

@@ -24,6 +24,11 @@ public final class EarlyIds implements Role, IdGatherer.Listener {
     /** A follower counts as an heir for this long after it was last asked to get ready. */
     private static final long HEIR_MILLIS = 10_000;
 
+    /** Or for this long, if the node's own streams may be refused for want of the room. A leader that still wants it asks more often. */
+    private static final long HEIR_WHILE_TIGHT_MILLIS = 500;
+
+    private static final long WATCH_MILLIS = 250;
+
     /** A load that has failed is not begun again for this long. */
     private static final long RETRY_MILLIS = 10_000;
 
@@ -45,8 +50,9 @@ public final class EarlyIds implements Role, IdGatherer.Listener {
     private final DedupContext shard;
     private final Replica replica;
     private long gatheredMillis;
-    private long heirUntilMillis = Long.MIN_VALUE;
+    private long askedMillis = Long.MIN_VALUE;
     private long retryMillis = Long.MIN_VALUE;
+    private boolean isEvicted;
 
     /** Null once it has been given up. The role stays for a while, so that the next piece does not begin another load. */
     private @Nullable IdGatherer gatherer;
@@ -55,6 +61,7 @@ public final class EarlyIds implements Role, IdGatherer.Listener {
         this.shard = shard;
         this.replica = replica;
         gatheredMillis = shard.nowMillis();
+        shard.host.schedule(WATCH_MILLIS, this::watchMemory);
     }
 
     /** Begins or goes on if that is due, after the replica has been sent a piece of its leader's log. */
@@ -118,7 +125,7 @@ public final class EarlyIds implements Role, IdGatherer.Listener {
     }
 
     private Readiness prepare(boolean hurry) {
-        heirUntilMillis = shard.nowMillis() + HEIR_MILLIS;
+        askedMillis = shard.nowMillis();
         if (shard.nowMillis() < retryMillis) {
             return Readiness.UNABLE;
         }
@@ -134,14 +141,27 @@ public final class EarlyIds implements Role, IdGatherer.Listener {
         if (current == null || current.isLoading() || current.lag() < STEP_EVENTS) {
             return;
         }
-        if (shard.nowMillis() < heirUntilMillis
-                || isHeirOfMove(shard, replica.record())
-                || shard.idBudget.hasRoomToSpare()) {
+        if (isHeir(HEIR_MILLIS) || shard.idBudget.hasRoomToSpare()) {
             current.ids().forgetExpired(shard.clock.judged());
             gather(false);
         } else {
             giveUp();
             shard.cache.account(replica);
+        }
+    }
+
+    private boolean isHeir(long askedWithinMillis) {
+        return askedMillis > shard.nowMillis() - askedWithinMillis || isHeirOfMove(shard, replica.record());
+    }
+
+    /** The budget is the whole node's, and a stream with few appends would seldom look at it. The timer ends with the role. */
+    private void watchMemory() {
+        if (gatherer != null && shard.idBudget.isTight() && !isHeir(HEIR_WHILE_TIGHT_MILLIS)) {
+            giveUp();
+            shard.cache.account(replica);
+        }
+        if (!isEvicted && equals(replica.role())) {
+            shard.host.schedule(WATCH_MILLIS, this::watchMemory);
         }
     }
 
@@ -176,6 +196,7 @@ public final class EarlyIds implements Role, IdGatherer.Listener {
 
     @Override
     public void evicted() {
+        isEvicted = true;
         giveUp();
     }
 

@@ -79,7 +79,7 @@ public final class IdBudget {
     }
 
     /** Whether streams that are not in use should give up their ids, and read them again when they need them. */
-    boolean isTight() {
+    public boolean isTight() {
         return freeBytes() < limitBytes / 2;
     }
 

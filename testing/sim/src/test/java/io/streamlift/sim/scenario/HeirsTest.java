@@ -111,6 +111,35 @@ class HeirsTest {
         requireNobodyWaited(stream, traffic);
     }
 
+    /** Both members are asked, and the one that is not chosen must make room for the ids of its own streams. */
+    @Test
+    void anHeirThatIsPassedOverSoonFreesItsIdsIfMemoryIsShort() {
+        cluster.addNode("a", Hardware.ordinary("zone", 1));
+        cluster.addNode("b", Hardware.ordinary("zone", 1));
+        cluster.addNode("c", new Hardware("zone", 1, 8 << 20, false));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        SimNode small = cluster.node("c");
+        String[] texts = Collections.nCopies(8, "x").toArray(String[]::new);
+        for (int i = 0; i < 31_000; i++) {
+            var stored = stream.append(texts);
+            if (i % 250 == 249) {
+                assertThat(cluster.await(stored)).isEqualTo(SimClient.Outcome.STORED);
+            }
+        }
+        cluster.runFor(ofSeconds(1));
+        small.disk().slowReadsTo(ofMillis(2));
+
+        cluster.node("a").stop();
+        cluster.runUntil(() -> count(small, "id_bytes") > 2 << 20);
+        var _ = new Traffic(cluster, stream, ofSeconds(1));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(stream.inspectOn("b").leading()).isTrue();
+        assertThat(count(small, "id_bytes")).isZero();
+    }
+
     @Test
     void butNotForEver() {
         SimStream stream = fillOn("a", "b", "c");
