@@ -2,7 +2,7 @@
 
 **The problem.** Three nodes had 40,000 tails each, and one was paused for 0.9 s in every 3 s. No append took over 1.5 s, but deliveries came 7 to 12 s late. After half a second the client moved all that node's tails, in the order of their opening, through one queue.
 
-All figures here are single runs on a machine that eight others were using. Each node had one core, which it shared with its own compilers, under 3,000 appends a second to 40,000 streams and 4,000 to one hot stream with 16 tails.
+Unless it is said otherwise, the figures here are single runs on a machine that eight others were using. Each node had one core, which it shared with its own compilers, under 3,000 appends a second to 40,000 streams and 4,000 to one hot stream with 16 tails.
 
 ## After a pause
 
@@ -20,6 +20,16 @@ Now a *scout*, which is a copy of the tail, looks for another node (`Scouting`, 
 A copy is simpler than a tail that is in two places, since every queue of the client already drops calls that are done. Making 40,000 copies at once kept the first ones from being sent for 0.3 s, so 2,048 are made in a tick.
 
 Only the tails of streams that were really taken over must then move, and their old leader says which those are. They go in a queue of their own, together with tails that had an event in the last 3 s.
+
+**On a quiet machine,** 7cc122e0 and the final code ran alternately, with 20,000 tails for each node and three pauses. The final code also has that round's changes to handovers, so the gain is not this work's alone. Stolen time and the load's lag were not recorded.
+
+| ms | before | after |
+|---|---|---|
+| Latest delivery | 12,289; 9,435; 4,979 | 2,215; 1,722; 1,674 |
+| The same, on the hot stream | 7,589; 6,943; 5,037 | 849; 1,276; 1,578 |
+| Slowest append | 2,735; 1,474; 900 | 1,054; 1,043; 1,045 |
+
+So one run of three missed the target of 2 s, by 0.2 s.
 
 ## After a death
 
