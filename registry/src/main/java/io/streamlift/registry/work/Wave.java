@@ -219,11 +219,12 @@ public final class Wave {
     /**
      * The time within which nodes should move what is left, or 0 if there is no deadline. It leaves a fifth in hand. The last streams
      * are then given a small part of that fifth, and a wave which was paused past its deadline enough not to flood the cluster.
+     * Below the fifth cluster version both get the latter.
      */
     long millisLeft(long wallMillis) {
         long whole = spec.finishInMillis();
         long untilDeadline = startedMillis + whole - wallMillis;
-        long least = Math.ceilDiv(whole, untilDeadline > 0 ? 60 : 20);
+        long least = Math.ceilDiv(whole, untilDeadline > 0 && globals.hasFifthVersion() ? 60 : 20);
         return whole == 0 ? 0 : Math.clamp(untilDeadline - Math.ceilDiv(whole, 5), least, whole);
     }
 
