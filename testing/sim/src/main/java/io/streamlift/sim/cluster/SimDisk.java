@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -190,6 +191,11 @@ public final class SimDisk {
             case STATE -> contents.damageState(dice::anyLong);
             case FILE -> contents.damageFile(dice::anyLong);
         };
+    }
+
+    /** It damages a copy to find out, and draws none of the seed's numbers. */
+    boolean hasHistory() {
+        return contents.copy().damageHistory(new Random(0));
     }
 
     List<MemoryDisk> setAside() {

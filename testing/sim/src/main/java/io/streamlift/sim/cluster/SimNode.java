@@ -520,6 +520,11 @@ public final class SimNode implements CopyHolder {
         cluster.excuses().harm(this, true, () -> disk.flipBit(SimDisk.Part.HISTORY));
     }
 
+    /** Whether its storage has written any history to a file, which is where {@link #rotHistory} strikes. */
+    public boolean hasHistoryToRot() {
+        return disk.hasHistory();
+    }
+
     /** Whether its disk, under its present id, may lack something that it confirmed. */
     public boolean isHarmed() {
         return cluster.excuses().isHarmed(id);

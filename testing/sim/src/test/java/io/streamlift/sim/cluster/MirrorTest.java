@@ -453,7 +453,7 @@ class MirrorTest {
                         .await(TwoClusters.call(
                                 clusters.source, (core, to) -> core.goneIds(stream.name(), 0, 1_000, to)))
                         .toString())
-                .contains("REFUSED", "version 5");
+                .contains("INVALID", "only after 'cluster finalize'");
 
         List<SimulatedCluster> both = List.of(clusters.source, clusters.standby);
         for (SimulatedCluster cluster : sourceFirst ? both : both.reversed()) {

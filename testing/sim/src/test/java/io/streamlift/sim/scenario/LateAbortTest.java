@@ -59,6 +59,7 @@ class LateAbortTest {
         stream.appendAndAwaitAck("new".repeat(10_000));
         stream.moveAndAwaitSettled("d");
         cluster.runFor(ofSeconds(15));
+        cluster.runUntil(d::hasHistoryToRot);
         for (int flips = 0; flips < 10; flips++) {
             d.rotHistory();
         }
