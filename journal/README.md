@@ -33,6 +33,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Which members have everything after an exclusion](which-quorum-has-everything.md)
 - [What a stream is owed](owed-factor.md)
 - [A group's identity](group-identity.md)
+- [A handover in two steps](handover-in-two-steps.md)
+- [Lateness makes no more work](lateness-makes-no-work.md)
+- [A retention has two positions](two-positions.md)
 
 ## Upgrades and backups
 
@@ -46,6 +49,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The modes of a stream](stream-modes.md)
 - [The evidence for a mirror's lag](mirror-evidence.md)
 - [A mirror's steps on a standby](mirror-steps.md)
+- [How a request says which version it needs](needed-versions.md)
 
 ## Speed
 
@@ -78,6 +82,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [Being fair to Kafka](kafka-tuning.md)
 - [Where the time goes at full size, in 0.4.0](full-size-of-0.4.0.md)
 - [Two loops on four cores](two-loops-on-four-cores.md)
+- [A wave in 75 s costs the p99 on a quiet machine, and little on noisy ones](quick-waves.md)
+- [What a move and a copied byte cost a node](what-a-move-costs-a-node.md)
 
 ## Storage
 
@@ -110,6 +116,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [The operator vouches for the disks](vouching.md)
 - [A vouch excludes the absent members](vouch-excludes-absent-members.md)
 - [Where the registry steps around Ratis, and whether that is safe](ratis-audit.md)
+- [A cheaper move in the registry](registry-apply-thread.md)
+- [A quicker failover, with Ratis's own timer](registry-election-timeouts.md)
 
 ## Clients and the process
 
@@ -149,6 +157,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [One gateway under HTTP and gRPC](gateway.md)
 - [Checking a tail's start](checked-starts.md)
 - [Who says where a read ends](ends-of-reads.md)
+- [Reopening tails, and opening new ones beside appends](reopening-tails.md)
+- [How the TypeScript client gets past a bad node or stream](typescript-failover.md)
 
 ## Checking
 

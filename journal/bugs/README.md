@@ -634,3 +634,31 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [`cluster wiped` did not name an unfinished saved copy](saved-copy-draft-is-not-named.md)
 - [A TypeScript handler that blocked the thread was repeated for ever](blocking-handler-is-repeated-for-ever.md)
 - [A lone member rewrote files of the first release](lone-member-rewrites-the-first-releases-files.md)
+- [A move that had stalled its stream was tried again at once](aborted-move-is-tried-again-at-once.md)
+- [Appends stayed at a starved leader after it had been relieved](appends-stranded-at-a-relieved-leader.md)
+- [Busy tails waited behind idle ones](busy-tails-wait-behind-idle-ones.md)
+- [A client blamed a node for its own stall](client-blames-a-node-for-its-own-stall.md)
+- [Expiry was announced as a truncation](expiry-is-announced-as-a-truncation.md)
+- [`wave status` gave false estimates](false-time-left.md)
+- [A hot stream stood still when it changed its leader](hot-stream-stands-still-at-a-handover.md)
+- [A lagging target was sent an event that had been erased](kept-piece-held-an-erased-event.md)
+- [A group that lagged was not told after a promotion that it had missed events](lagging-group-is-not-told-after-a-promotion.md)
+- [A wave's last streams crawled on an idle cluster (open)](last-streams-of-a-wave-crawl.md)
+- [A starved cluster kept itself busy after a failure](lateness-made-more-work.md)
+- [A new reader was evicted behind stalled connections](new-reader-evicted-behind-stalled-connections.md)
+- [A new request broke the connection to a server of the older release](new-request-breaks-an-older-servers-connection.md)
+- [Opening tails got appends refused](opening-tails-get-appends-refused.md)
+- [A prune deleted the last copy of events that a recovery gave up](prune-deletes-events-that-a-recovery-gave-up.md)
+- [The registry's election timeouts stayed long for five minutes](registry-timeouts-outlast-an-outage.md)
+- [Two reports of a run on many machines misled](reports-of-a-run-mislead.md)
+- [A member that returned cut the registry's rate to a quarter](returning-member-slows-the-registry.md)
+- [A slow item held up its whole partition during a handover](slow-item-holds-up-a-handover.md)
+- [Stalled TypeScript tails starved the others](stalled-typescript-tails-starve-the-others.md)
+- [A throw in a worker of the feed would have ended its node](throw-in-a-worker-ends-its-node.md)
+- [One dead stream or large upload failed a TypeScript client's other calls](typescript-calls-share-one-queue.md)
+- [The TypeScript client stayed at a bad node](typescript-client-stays-at-a-bad-node.md)
+- [A node went on copying for a wave while it had appends refused](wave-copies-while-appends-are-refused.md)
+- [A starved owner cut its window far below what it could serve](window-cut-on-a-starved-host.md)
+- [A wave on 1,000 nodes stood still twice, for half a minute or more](work-is-found-for-nodes-that-have-left.md)
+- [A written stream never moved beside one slow disk](written-stream-never-moves-beside-a-slow-disk.md)
+- [An heir that was passed over refused its own streams for a minute](passed-over-heir-keeps-its-ids.md)

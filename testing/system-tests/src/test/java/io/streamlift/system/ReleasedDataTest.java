@@ -35,6 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Starts this build on the data directories that each release wrote. */
 class ReleasedDataTest {
+    /** Each counted something that no longer happens, and has an upgrade step in the changelog. */
+    private static final List<String> WITHDRAWN_METRICS = List.of("streamlift_moves_held_commits_total counter");
+
     @TempDir
     Path scratch;
 
@@ -176,7 +179,9 @@ class ReleasedDataTest {
 
             assertThat(cluster.status().graceMillis()).isEqualTo(600_000);
             assertThat(metricsOf(cluster.local.nodes().getFirst()))
-                    .containsAll(Files.readAllLines(release.file("metrics.txt")));
+                    .containsAll(Files.readAllLines(release.file("metrics.txt")).stream()
+                            .filter(metric -> !WITHDRAWN_METRICS.contains(metric))
+                            .toList());
             assertWhole(release, cluster);
 
             cluster.local.stop();
