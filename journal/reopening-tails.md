@@ -83,4 +83,6 @@ The records of that run are gone, so this is inferred. We believe that the appen
 - The runners' lag p99 at full size was at most 249 ms, which does not explain seconds.
 
 We had suspected credit and the size of catch-up reads. A tail's window doubles up to 2 MiB as soon as it is behind, which by arithmetic allows 14 times a hot stream's rate at a round trip of 80 ms, and its reads are not paced as background work. We changed neither.
-We could not add delay to this machine's network, so no run here had long round trips. The next run at full size should compare each hot stream's slowest append with its latest delivery.
+We could not add delay to this machine's network, so no run here had long round trips.
+
+**That belief was wrong, at least in part.** In [the next run at full size](full-size-of-0.5.0.md#bugs-that-it-showed), one hot stream's deliveries came over 30 s late while its slowest append took 2 s.
