@@ -52,12 +52,14 @@ A stream at factor 3 had 900,000 recent ids and 4,000 appends a second. Its lead
 
 So the hot stream meets its targets of 500 ms and 2 s there. Other streams missed the 500 ms in five rounds, which was not traced. The failover is no faster, since the next in line had the ids before too.
 
-**The promotion on crowded hosts is shown only in part.** With a sixth of a core for the owner and a third for the others, the slowest append around the promotion took 353 ms, and none failed. That is one run, on a busy machine, and was not compared with the build before. With an eighth of a core, as in the test that found the bug, no run passed:
+**The promotion on crowded hosts is shown only in part.** With a sixth of a core for the owner and a third for the others, the slowest append around the promotion took 353 ms, and none failed. That is one run, on a busy machine, and was not compared with the build before. With an eighth of a core, as in the test that found the bug, none of the first ten runs passed:
 
 - In five, the owner refused appends before the wave had begun, so they showed nothing. The machine was very busy.
 - One had the 469 refusals described above, before their fix.
 - In one, all three nodes became slow at the promotion, and appends took up to 9 s. We suspect the shared disk, and did not confirm it.
 - In three, the move did not end within three minutes. A change to the pacer had paused the copy whenever the owner's window was cut, and has since been bounded. In one of the three the move was also aborted three times, once under its joint ballot. The reasons were not recorded.
+
+With that bound, and on a calmer machine, the test then passed unchanged in its one run. The hot stream's slowest append took 722 ms, against a target of 500, and no append failed.
 
 ## Racing writers after an outage
 

@@ -8,6 +8,8 @@
 
 **Fix.** A follower that holds ids looks at the budget four times a second. If over half of it is used, and nobody has asked for half a second, it frees them. That also covers a leader that has stepped down.
 
-**Test.** `HeirsTest.anHeirThatIsPassedOverSoonFreesItsIdsIfMemoryIsShort`. The tester's script was not run again.
+**Test.** `HeirsTest.anHeirThatIsPassedOverSoonFreesItsIdsIfMemoryIsShort`.
+
+**What is left.** The tester's script still fails, in one run. It had 7 appends refused over about 5 s, where it had 2,390 over 60 s. An heir may take the room of the node's own streams for as long as it is being asked.
 
 **What remains.** Such a node can still refuse appends while it is being asked, and for up to 0.75 s afterwards.

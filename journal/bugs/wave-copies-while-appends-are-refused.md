@@ -17,7 +17,7 @@ Once the pauses add up to 15 s, the wave goes on at its floor, since moving stre
 
 ## What is still open
 
-**The outside test still fails**, with 1,900 to 15,400 appends refused in the runs that counted them. The copy is no longer the cause: in one run the owner had copied nothing by the time that 8,000 were refused, and in another it later copied 10 MB a second with none refused.
+**The outside test still fails**, with 1,900 to 15,400 appends refused in the runs that counted them, and 4,711 on the final code. The copy is no longer the cause: in one run the owner had copied nothing by the time that 8,000 were refused, and in another it later copied 10 MB a second with none refused.
 
 A profile of the owner's loop showed 200 classes being loaded and 60 deoptimizations in the wave's first three seconds. The loop gets 120 ms a second, and already uses all of it. [The rehearsal](../warming-up.md) should prevent that, but it pauses while the node has work and no core is idle, and we infer that it had not run. An earlier wave of other streams did not cure it, in one run.
 
