@@ -85,6 +85,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A wave in 75 s costs the p99 on a quiet machine, and little on noisy ones](quick-waves.md)
 - [What a move and a copied byte cost a node](what-a-move-costs-a-node.md)
 - [Where the time goes at full size, in 0.5.0](full-size-of-0.5.0.md)
+- [A twentieth of Hearthline, against 0.4.0](a-twentieth-of-0.5.0.md)
 
 ## Storage
 
