@@ -11,4 +11,4 @@
 **Test.** `GrpcServerTest.aCallThatIsEvictedBeforeItsFirstMessageGetsAStatusAheadOfTheReset`, which fails without the fix. The crowd was too poor a trigger to show anything by passing.
 `hostile.test.js` counted only resets as evictions, and Node.js reports none for a call that has had its status. It now counts that status too, against the same limits.
 
-**What is left.** A connection that breaks just after headers whose first message waits for the window may look the same to that client. No server can send a status then. That was not tried.
+**Later.** A connection that broke just after the headers [looked the same](broken-read-looks-empty.md) to that client.

@@ -49,6 +49,7 @@ final class ReadCall {
     }
 
     void start() {
+        call.requireTrailers();
         if (wanted == 0) {
             call.finish();
         } else {

@@ -38,11 +38,13 @@ public final class Call {
 
     private final String timeout;
     private final String authorization;
+    private final boolean isFromRustClient;
     private final Shares shares;
     private final Outbox outbox;
     private Runnable onProgress = () -> {};
     private Budget.@Nullable Share pinned;
     private long pinnedBytes;
+    private boolean needsTrailers;
     private boolean opened;
     private boolean hasSentData;
     private volatile boolean ended;
@@ -68,6 +70,7 @@ public final class Call {
         path = headers.get(":path", "").toString();
         timeout = headers.get("grpc-timeout", "").toString();
         authorization = headers.get("authorization", "").toString();
+        isFromRustClient = Headers.isFromRustClient(headers);
         this.shares = shares;
         outbox = new Outbox(stream, this::progressed);
         watch = InputWatch.of(stream.parent());
@@ -138,6 +141,11 @@ public final class Call {
         return stream.eventLoop();
     }
 
+    /** For an answer of which any first part could pass for the whole. The caller then fails if the answer breaks off. */
+    public void requireTrailers() {
+        needsTrailers = isFromRustClient;
+    }
+
     /** Runs {@code sent} once the socket has taken the messages, which is when the caller has room; or never. */
     public void send(List<? extends MessageLite> messages, Runnable sent) {
         if (!hasEnded()) {
@@ -171,7 +179,8 @@ public final class Call {
         }
         if (!opened) {
             opened = true;
-            var _ = stream.write(new DefaultHttp2HeadersFrame(Headers.opening()));
+            var _ = stream.write(new DefaultHttp2HeadersFrame(
+                    needsTrailers ? Headers.openingThatNeedsTrailers() : Headers.opening()));
         }
         if (bytes > 0 && !hold(bytes)) {
             return;

@@ -41,6 +41,12 @@ class KurrentTest {
 
     @Test
     @Order(3)
+    void aReadThatBreaksOffFails() throws Exception {
+        NodeJs.run("kurrent/broken.test.js", environment);
+    }
+
+    @Test
+    @Order(4)
     void aStockClientGoesOnThroughAWaveAndAFailover() throws Exception {
         NodeJs.run("kurrent/failover.test.js", environment);
     }
