@@ -28,6 +28,20 @@ class ReleasedClientTest {
         }
     }
 
+    /** That release can read neither a token's expiry nor the right to erase. Its command line is built on its Java client. */
+    @Test
+    void theThirdReleaseRevokesATokenThatItCouldNotHaveMade(@TempDir Path scratch) throws Exception {
+        try (SecuredCluster secured = new SecuredCluster("released-revocation", 1)) {
+            String where = " --connect " + secured.local.addresses().getFirst() + " --tls " + secured.certs("operator");
+            String token = Cli.run("token create later --read a/ --erase a/ --expires 90d --json" + where)
+                    .json()
+                    .get("token")
+                    .asString();
+
+            Release.run(Release.THIRD.build(scratch), "token revoke " + token.split("_", -1)[1] + where);
+        }
+    }
+
     @Test
     void theCommandLineSaysWhichVersionsItSpeaks() {
         assertThat(Cli.run("--version").succeeded().out())
