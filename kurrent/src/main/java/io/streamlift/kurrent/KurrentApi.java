@@ -34,7 +34,9 @@ public final class KurrentApi {
     /** Clients choose their behaviour by this. It is the first long-term release to tell a subscriber "caught up". */
     private static final String LIKE_VERSION = "23.10.0";
 
-    private static final String STREAMS = "/event_store.client.streams.Streams/";
+    static final String STREAMS = "/event_store.client.streams.Streams/";
+    static final String GOSSIP = "/event_store.client.gossip.Gossip/Read";
+    static final String FEATURES = "/event_store.client.server_features.ServerFeatures/GetSupportedMethods";
 
     private static final List<String> APPENDS = List.of("Append", "BatchAppend");
 
@@ -69,13 +71,11 @@ public final class KurrentApi {
                 (call, streams) ->
                         new OneMessage<>(ReadRequest.parser(), request -> read(call, streams, request.getQuery())));
         // Clients send no credentials with these two.
-        serveAnyone("/event_store.client.gossip.Gossip/Read", (call, isKnown) -> {
+        serveAnyone(GOSSIP, (call, isKnown) -> {
             call.requireGoodChoice();
             call.finish(Gossip.members(view.get(), url, isKnown));
         });
-        serveAnyone(
-                "/event_store.client.server_features.ServerFeatures/GetSupportedMethods",
-                (call, _) -> call.finish(features()));
+        serveAnyone(FEATURES, (call, _) -> call.finish(features()));
     }
 
     /** Takes over a connection whose next bytes are HTTP/2's preface, with its share of the port's connections. */

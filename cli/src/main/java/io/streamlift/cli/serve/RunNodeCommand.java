@@ -31,6 +31,11 @@ import picocli.CommandLine.Option;
 public final class RunNodeCommand implements Callable<Integer> {
     private static final int MAX_LOOPS = 64;
 
+    // A system property that saves a second of processor time at each start. Off, because a node's first HTTP and gRPC
+    // requests then take seconds on busy cores. Turn it on for tests, which start thousands of nodes. See
+    // journal/warming-up.md.
+    private static final String COLD_APIS = "streamlift.coldApis";
+
     @Mixin
     ServerOptions options;
 
@@ -150,6 +155,9 @@ public final class RunNodeCommand implements Callable<Integer> {
                 faultFile));
         if (!noWarmUp) {
             server.warmUp(giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
+        }
+        if (!Boolean.getBoolean(COLD_APIS)) {
+            server.warmUpApis();
         }
         server.endStartWith(client -> ReturnedDisk.recoverFrom(options.dataDir, client));
         server.start();

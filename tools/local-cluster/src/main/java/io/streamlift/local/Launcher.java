@@ -151,6 +151,9 @@ final class Launcher {
                     "-XX:-ZProactive",
                     "-XX:ZUncommitDelay=20"));
         }
+        if (options.loops() != 0) {
+            flags.add("-Dstreamlift.coldApis=true"); // It is sized by a test.
+        }
         flags.addAll(overrides);
         return flags;
     }
