@@ -124,7 +124,7 @@ final class RecordMerge {
     }
 
     private StreamRecord highestOf(StreamName stream, List<Held> copies, RegistryExport.@Nullable Entry exported) {
-        StreamRecord highest = exported == null ? StreamRecord.NONE : exported.record();
+        StreamRecord highest = exported == null ? StreamRecord.NONE : inFull(exported.record(), copies);
         for (Held copy : copies) {
             StreamRecord record = copy.entry.record();
             if (copy.entry.damaged()) {
@@ -138,6 +138,28 @@ final class RecordMerge {
             }
         }
         return highest;
+    }
+
+    /** The command line of 0.4.0 is sent only one of a retention's two positions, so its export may lack what an inventory has. */
+    private static StreamRecord inFull(StreamRecord exported, List<Held> copies) {
+        if (!exported.retention().hasTwoPositions()) {
+            for (Held copy : copies) {
+                StreamRecord own = copy.entry.record();
+                if (own.retention().hasTwoPositions() && exported.equals(withOnePosition(own))) {
+                    return own;
+                }
+            }
+        }
+        return exported;
+    }
+
+    private static StreamRecord withOnePosition(StreamRecord record) {
+        return new StreamRecord(
+                record.epoch(),
+                record.quorum(),
+                record.next(),
+                record.retention().withOnePosition(),
+                record.recovery());
     }
 
     /**

@@ -103,6 +103,18 @@ class RebuildCommandsTest {
     }
 
     @Test
+    void anExportWithOnePositionYieldsToTheSameRecordWithTwo() {
+        Retention expired = Retention.EVERYTHING.hidingBelow(5);
+        StreamRecord whole = OLDER.retaining(expired);
+
+        steps(OLDER.retaining(expired.withOnePosition()), whole).forEach(this::make);
+
+        assertThat(scene.ask(new AdminRequest.Describe(STREAM))).isEqualTo(new RegistryReply.Records(List.of(whole)));
+        assertThatThrownBy(() -> steps(OLDER.retaining(Retention.EVERYTHING.from(6)), whole))
+                .hasMessageContaining("two different records");
+    }
+
+    @Test
     void itDoesNotOpenWithStreamsMissing() {
         List<RebuildStep> steps = steps();
         steps.stream()
@@ -175,6 +187,10 @@ class RebuildCommandsTest {
     }
 
     private static List<RebuildStep> steps() {
+        return steps(OLDER, MOVING);
+    }
+
+    private static List<RebuildStep> steps(StreamRecord inExport, StreamRecord onSecondNode) {
         var head = new RegistryExport(
                 OLD,
                 List.of(),
@@ -187,9 +203,9 @@ class RebuildCommandsTest {
                 List.of(new FactorDefault("p", 3, 0)),
                 List.of(new TokenInfo(9, "t", List.of(Grant.EVERYTHING), "9".repeat(64), 1, false)),
                 List.of("restored/"));
-        var exported = new RegistryExport.Entry(STREAM, OLDER, 1, new StreamMetadata(6, 1, StreamMetadata.BLANK));
+        var exported = new RegistryExport.Entry(STREAM, inExport, 1, new StreamMetadata(6, 1, StreamMetadata.BLANK));
         RebuildPlan plan = new RebuildPlan(
-                List.of(inventory(1, OLD, OLDER), inventory(2, OLD, MOVING)),
+                List.of(inventory(1, OLD, OLDER), inventory(2, OLD, onSecondNode)),
                 new Listing<>("export", head, List.of(exported)),
                 Set.of());
         List<RebuildStep> steps = new ArrayList<>();
