@@ -153,6 +153,13 @@ public final class ThreadPriorities {
         });
     }
 
+    /** Whether no client of a server waits for the thread that has this directory under /proc. */
+    static boolean isBackground(Path thread) {
+        String name = nameOf(thread);
+        return SERVING.stream().noneMatch(name::startsWith)
+                && BACKGROUND.stream().anyMatch(name::startsWith);
+    }
+
     private boolean serves(String name) {
         return serving.stream().anyMatch(name::startsWith);
     }
