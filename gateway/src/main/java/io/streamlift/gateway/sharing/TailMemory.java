@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -83,7 +84,7 @@ public final class TailMemory {
     private final Executor later;
     private final Set<Holder> holders = new LinkedHashSet<>();
     private final Map<Object, Long> paidByCaller = new HashMap<>();
-    private final Map<QueueKey, Set<Holder>> queues = new LinkedHashMap<>();
+    private final Map<QueueKey, SequencedSet<Holder>> queues = new LinkedHashMap<>();
 
     /** How many untried readers wait on each shared connection. */
     private final Map<Object, Integer> untriedByConnection = new HashMap<>();
@@ -158,10 +159,14 @@ public final class TailMemory {
                 && clock.getAsLong() - otherWaitedNanos < YIELD_NANOS;
     }
 
-    /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
+    /**
+     * Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. Slow and
+     * untried readers also leave room for a batch of one that is far behind and has been quick so far.
+     */
     private long roomNeeded(Holder holder, long bytes) {
+        boolean leavesRoomForQuickOnes = bytes > SMALL_BYTES && (holder.isSlow() || !holder.hasRead);
         return bytes
-                + Math.min(bytes, capacity / 8)
+                + Math.min(bytes, capacity / 8) * (leavesRoomForQuickOnes ? 2 : 1)
                 + paidByCaller.getOrDefault(holder.caller, 0L) / 4
                 + (holder.keepsUp ? 0 : capacity / 4 * Math.min(bytes, SMALL_BYTES) / SMALL_BYTES);
     }
@@ -197,6 +202,9 @@ public final class TailMemory {
             for (var entry : new LinkedHashMap<>(queues).entrySet()) {
                 Holder first = entry.getValue().iterator().next();
                 if (fits(first, first.wantedBytes)) {
+                    if (!first.hasRead && !first.hasJumpedQueue) {
+                        letNewestJump(first, entry.getValue());
+                    }
                     first.leaveQueue();
                     first.reserve(first.wantedBytes);
                     first.wantedBytes = 0;
@@ -209,6 +217,19 @@ public final class TailMemory {
             }
         }
         return wakes;
+    }
+
+    /**
+     * Makes the newest of the untried readers the next after the first. Only a batch shows whether a reader is slow, which may take many
+     * seconds. So they are tried from both ends of their queue, and one that comes just before or just after a crowd need not wait for it.
+     */
+    private static void letNewestJump(Holder first, SequencedSet<Holder> queue) {
+        Holder newest = queue.getLast();
+        if (newest.queuedNanos - first.queuedNanos > 0) {
+            newest.hasJumpedQueue = true;
+            queue.addFirst(newest);
+            queue.addFirst(first);
+        }
     }
 
     private void checkSoon() {
@@ -307,6 +328,7 @@ public final class TailMemory {
         private long reservedNanos;
         private long queuedNanos;
         private boolean hasRead;
+        private boolean hasJumpedQueue;
 
         /** {@link #admittedBytes} when it came to the head of its queue. */
         private long admittedBeforeItsTurn;
