@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file in which a node keeps the tokens that it knows to be revoked. The node never reads it. A rebuild of the registry and a salvage
- * do, since an export or a backup may be from before a revocation. It is the list of tokens, after that list's CRC-32C.
+ * The file in which a node keeps the tokens that it knows to be revoked. A rebuild of the registry and a salvage read it, since an export
+ * or a backup may be from before a revocation. It is the list of {@link RememberedTokens}, after that list's CRC-32C.
  */
 public final class RevokedTokensFile {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedTokensFile.class);
@@ -32,11 +32,21 @@ public final class RevokedTokensFile {
 
     RevokedTokensFile(Path dataDirectory) {
         file = dataDirectory.resolve(DiskStorage.REVOKED_TOKENS);
+        try {
+            wanted = readAll(file);
+        } catch (IOException e) {
+            LOG.warn("Cannot read the revoked tokens, and will save them anew: {}", e.toString());
+        }
     }
 
     /** The list is empty if the node has known of none. Throws {@link IOException} if the file cannot be read, or is damaged. */
     public static List<TokenInfo> read(Path dataDirectory) throws IOException {
-        Path file = dataDirectory.resolve(DiskStorage.REVOKED_TOKENS);
+        return readAll(dataDirectory.resolve(DiskStorage.REVOKED_TOKENS)).stream()
+                .filter(TokenInfo::revoked)
+                .toList();
+    }
+
+    private static List<TokenInfo> readAll(Path file) throws IOException {
         if (Files.notExists(file)) {
             return List.of();
         }
@@ -55,9 +65,9 @@ public final class RevokedTokensFile {
 
     /** Takes each new table of tokens, on any thread, and writes in the background. */
     synchronized void save(List<TokenInfo> table) {
-        List<TokenInfo> revoked = table.stream().filter(TokenInfo::revoked).toList();
-        if (!revoked.equals(wanted)) {
-            wanted = revoked;
+        List<TokenInfo> remembered = RememberedTokens.after(wanted, table, System.currentTimeMillis());
+        if (!remembered.equals(wanted)) {
+            wanted = remembered;
             if (!isWriting) {
                 isWriting = true;
                 Thread.startVirtualThread(this::writeUntilCurrent);
@@ -67,10 +77,10 @@ public final class RevokedTokensFile {
 
     private void writeUntilCurrent() {
         for (boolean hasFailed = false; ; ) {
-            List<TokenInfo> revoked = wanted();
+            List<TokenInfo> tokens = wanted();
             try {
-                DurableFiles.replace(file, encode(revoked));
-                if (endsWith(revoked)) {
+                DurableFiles.replace(file, encode(tokens));
+                if (endsWith(tokens)) {
                     return;
                 }
             } catch (IOException e) {
@@ -92,9 +102,9 @@ public final class RevokedTokensFile {
         return !isWriting;
     }
 
-    private static byte[] encode(List<TokenInfo> revoked) {
+    private static byte[] encode(List<TokenInfo> tokens) {
         WireWriter list = new WireWriter();
-        list.list(revoked, TokenInfo::write);
+        list.list(tokens, TokenInfo::write);
         byte[] bytes = list.toByteArray();
         WireWriter out = new WireWriter();
         out.fixed32(checksumOf(bytes));

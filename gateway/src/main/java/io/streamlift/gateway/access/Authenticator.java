@@ -120,6 +120,8 @@ public final class Authenticator {
         return registry.apply(request).thenApply(reply -> {
             if (isSecured() && reply instanceof RegistryReply.Pulse pulse) {
                 tokens.heardOf(pulse.tokensVersion(), askedMillis);
+            } else if (reply instanceof RegistryReply.Pulse pulse) {
+                var _ = tokens.reach(pulse.tokensVersion()); // A plain node saves revocations too.
             } else if (reply instanceof RegistryReply.Time time) {
                 tokens.heardTime(time.wallMillis());
             }
