@@ -116,6 +116,11 @@ public final class Quota {
         return bucket.isLimited() ? bucket.emptyNanos(nowNanos()) : 0;
     }
 
+    /** How many such pauses have begun under the present limit. */
+    public long timesPaused() {
+        return bytes.timesEmptied();
+    }
+
     public Turns turns() {
         return turns;
     }

@@ -1,6 +1,7 @@
 package io.streamlift.gateway.access;
 
 import io.streamlift.protocol.access.TokenLimits;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A rate with a second's burst. Any amount may be taken while something is left, and the debt is paid off first. Any thread may use it. */
 final class TokenBucket {
@@ -10,6 +11,8 @@ final class TokenBucket {
 
     /** When it will be full again, if nothing more is taken. */
     private volatile long fullNanos;
+
+    private final AtomicLong timesEmptied = new AtomicLong();
 
     TokenBucket(long perSecond, long nowNanos) {
         this.perSecond = perSecond;
@@ -32,8 +35,16 @@ final class TokenBucket {
 
     synchronized void take(long amount, long nowNanos) {
         if (isLimited()) {
+            boolean hadSome = emptyNanos(nowNanos) == 0;
             fullNanos = nowNanos + Math.max(0, fullNanos - nowNanos) + costNanos(amount);
+            if (hadSome && emptyNanos(nowNanos) > 0) {
+                timesEmptied.incrementAndGet();
+            }
         }
+    }
+
+    long timesEmptied() {
+        return timesEmptied.get();
     }
 
     synchronized void fillNoLaterThan(TokenBucket other) {

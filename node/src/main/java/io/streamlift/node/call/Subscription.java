@@ -20,6 +20,7 @@ public final class Subscription extends Call {
     }
 
     private static final int GUESSED_EVENT_BYTES = 2 << 10;
+    private static final long NOT_WAITING = -1;
 
     private final long from;
     private @Nullable Source source;
@@ -32,6 +33,9 @@ public final class Subscription extends Call {
     private boolean queued = true;
     private boolean counted = true;
     private int eventBytes = GUESSED_EVENT_BYTES;
+
+    /** How often its connection had been filled when it began to wait for room there. */
+    private long waitingSinceFilling = NOT_WAITING;
 
     Subscription(Caller caller, Request.Subscribe request, long arrivedNanos, int heldBytes) {
         super(caller, request, arrivedNanos, heldBytes);
@@ -233,7 +237,23 @@ public final class Subscription extends Call {
         uncountIfGone();
     }
 
+    /**
+     * Whether its connection has room for it. A busy tail asks far more often than a quiet one, and takes the room as it appears. So one
+     * that has been passed over may overfill the connection. See journal/bugs/busy-tails-starve-quiet-ones.md.
+     */
+    public boolean claimRoom() {
+        if (isWritable()) {
+            return true;
+        }
+        long timesFilled = caller.client.timesFilled();
+        if (waitingSinceFilling == NOT_WAITING) {
+            waitingSinceFilling = timesFilled;
+        }
+        return timesFilled != waitingSinceFilling && caller.client.isNearlyWritable();
+    }
+
     public void deliver(EventBlock events) {
+        waitingSinceFilling = NOT_WAITING;
         caller.intake.stats.add(Stat.DELIVERIES, events.count());
         caller.send(new Response.Delivery(id(), next, events));
         next += events.count();

@@ -11,6 +11,16 @@ public interface ClientLink {
     /** False while the client is not taking what it was sent. */
     boolean isWritable();
 
+    /** How often the link has ceased to be writable. */
+    default long timesFilled() {
+        return 0;
+    }
+
+    /** Whether it can take a little more, although it may not be writable. */
+    default boolean isNearlyWritable() {
+        return isWritable();
+    }
+
     /** The identities under which a node calls itself. */
     enum Own {
         RETENTION_ROLLOUT

@@ -293,7 +293,7 @@ final class Tails implements Subscription.Source {
             subscription.setReading(false);
             return false;
         }
-        boolean writable = subscription.isWritable();
+        boolean writable = subscription.claimRoom();
         if (!writable) {
             subscription.setReading(false);
             blocked = true;

@@ -39,6 +39,14 @@ public final class Replies {
         public boolean isWritable() {
             return link.isWritable();
         }
+
+        public long timesFilled() {
+            return link.timesFilled();
+        }
+
+        public boolean isNearlyWritable() {
+            return link.isNearlyWritable();
+        }
     }
 
     private final Turn turn;

@@ -22,6 +22,9 @@ final class TokenMeter {
     /** This leaves a read time to be answered within two seconds. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A tail that waits asks again several times within this. */
+    private static final long SOON_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final Quota quota;
     private final Executor loop;
     private final Consumer<Request> serve;
@@ -116,6 +119,14 @@ final class TokenMeter {
 
     boolean pausesTails() {
         return quota.pauseNanos() > 0;
+    }
+
+    boolean resumesTailsSoon() {
+        return quota.pauseNanos() <= SOON_NANOS;
+    }
+
+    long timesTailsPaused() {
+        return quota.timesPaused();
     }
 
     void close() {

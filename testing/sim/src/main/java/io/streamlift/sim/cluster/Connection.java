@@ -247,11 +247,25 @@ final class Connection implements Transport.Channel, SessionWatch.Surroundings {
 
     /** The node's way back. */
     private final class Link implements ClientLink {
+        private long timesFilled;
+
         @Override
         public void send(List<Response> responses) {
             if (!closedAtNode) {
+                boolean wasWritable = isWritable();
                 respond(responses);
+                timesFilled += wasWritable && !isWritable() ? 1 : 0;
             }
+        }
+
+        @Override
+        public long timesFilled() {
+            return timesFilled;
+        }
+
+        @Override
+        public boolean isNearlyWritable() {
+            return !closedAtNode && down.unsentBytes() < 3 * WRITABLE_BYTES;
         }
 
         @Override
