@@ -115,7 +115,7 @@ export class TailSet implements Source, Listener {
     subscription.problem = problem;
     this.#noteFailure(subscription, node);
     this.#unserved(subscription, this.patienceMillis);
-    setTimeout(() => this.#add(subscription), REFUSAL_PAUSE_MILLIS * (0.5 + Math.random())).unref();
+    setTimeout(() => this.#add(subscription), REFUSAL_PAUSE_MILLIS * (0.5 + Math.random()));
   }
 
   #noteFailure({ stream }: Subscription, node: URL): void {

@@ -1,5 +1,7 @@
 // A stream that is down, a reader that has stalled or a large upload must not fail the client's other calls.
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ClientOptions, Streamlift } from "@streamlift/client";
@@ -36,6 +38,25 @@ test("batches that wait for streams that are down leave room for other calls", a
   }
   await client.read("up");
   assert.ok(held <= 3, `${held} requests were held`);
+});
+
+test("a patient tail keeps its program running while it has no connection", { timeout: 60_000 }, async (context) => {
+  const node = await StandIn.start();
+  const program = `
+    const { Streamlift } = await import(${JSON.stringify(import.meta.resolve("@streamlift/client"))});
+    const client = new Streamlift({ nodes: [${JSON.stringify(node.address)}], tailPatienceMillis: Infinity });
+    for await (const item of await client.follow("s")) process.exit(item.kind === "event" ? 42 : 1);`;
+  const child = spawn(process.execPath, ["--input-type=module", "--eval", program]);
+  context.after(() => child.kill());
+  const exit = once(child, "exit");
+  await eventually("the tail is open", () => node.isFollowed("s"));
+
+  const failed = { key: node.added[0]?.key, error: "refused", message: "the stream is out of reach" };
+  for (const set of node.sets.values()) set.end(`event: failed\ndata: ${JSON.stringify(failed)}\n\n`);
+  const delivering = setInterval(() => node.added.length > 1 && node.deliver("s", [0], ""), 20);
+  context.after(() => clearInterval(delivering));
+
+  assert.deepEqual(await exit, [42, null]);
 });
 
 test("a call that waits for its turn ends at its deadline", async (context) => {
