@@ -28,7 +28,9 @@ final class SendQueue {
         RETRY(1_000),
         /** See {@link Tail#isUrgent}. The busiest go first, since a node that stops or drains sends all its tails away. */
         URGENT_TAIL(1_000),
-        TAIL(1_000),
+        /** Other tails that have been open. They may be owed events, which no new one is. */
+        RESUMED_TAIL(1_000),
+        NEW_TAIL(1_000),
         TAIL_SEARCH(50);
 
         /** An attempt takes up room for no longer than this, so that stuck streams do not hold up the node's others. */
@@ -41,7 +43,10 @@ final class SendQueue {
         static Kind of(Call call) {
             boolean searching = call instanceof StreamCall about && about.searchingUnder != null;
             if (call instanceof Tail tail) {
-                return searching ? TAIL_SEARCH : tail.isUrgent() ? URGENT_TAIL : TAIL;
+                if (searching) {
+                    return TAIL_SEARCH;
+                }
+                return tail.isUrgent() ? URGENT_TAIL : tail.hasBeenOpen() ? RESUMED_TAIL : NEW_TAIL;
             }
             if (searching || call.hasWaited) {
                 return searching ? SEARCH : RETRY;
@@ -59,7 +64,7 @@ final class SendQueue {
                 case READ, READ_CROWD -> window.requests() / 8;
                 // Under overload only those that cannot be refused are left, and new calls must not starve them.
                 case RETRY -> overloaded ? window.requests() : window.requests() / 4;
-                case URGENT_TAIL, TAIL, TAIL_SEARCH -> window.subscriptions();
+                case URGENT_TAIL, RESUMED_TAIL, NEW_TAIL, TAIL_SEARCH -> window.subscriptions();
             };
         }
     }

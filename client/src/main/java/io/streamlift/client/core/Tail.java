@@ -201,6 +201,10 @@ public final class Tail extends StreamCall {
         return urgent;
     }
 
+    boolean hasBeenOpen() {
+        return announced;
+    }
+
     /** It leaves together with all the others of its connection, which says nothing of its stream. */
     void lostItsNode(long sinceMillis) {
         interrupted(sinceMillis);

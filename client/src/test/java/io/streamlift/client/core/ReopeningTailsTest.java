@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
@@ -98,6 +99,24 @@ class ReopeningTailsTest {
 
         home.push(ScriptedCluster.redirect(idsAtHome.getOrDefault(LAST, 0L), 2, next.id, 2, 3, 1));
         cluster.run(50);
+
+        assertThat(askedOfNext()).contains(LAST);
+    }
+
+    @Test
+    void quietTailsThatHaveLostTheirNodeDoNotWaitForNewOnes() {
+        tails.subList(0, TAILS - 1).forEach(Tail::cancel);
+        StreamRecord replicated = new StreamRecord(2, NodeList.of(1, 2, 3), NodeList.EMPTY);
+        home.push(new Response.Subscribed(idsAtHome.getOrDefault(LAST, 0L), 0, replicated));
+        home.redirects(2, next.id, 2, 3, 1);
+        for (int number = 0; number < TAILS; number++) {
+            cluster.client.subscribe(
+                    StreamName.of("new/" + number), 0, true, 1_000, ScriptedCluster.TIMEOUT_MILLIS, answer -> {});
+        }
+        cluster.run(100);
+
+        home.kill();
+        cluster.run(100);
 
         assertThat(askedOfNext()).contains(LAST);
     }

@@ -36,6 +36,9 @@ public final class Statuses {
     /** A leader that goes without a word is replaced in 1.6 s at worst, and a move that needed it is aborted as soon. */
     private static final Duration FAILOVER = Duration.ofSeconds(4);
 
+    /** On a machine that stays up to 200 times as slow, one step of an election can take most of a second. */
+    private static final Duration SLOW_FAILOVER = Duration.ofSeconds(20);
+
     private static final Duration RETRY = Duration.ofMillis(250);
 
     /** More streams are still all asked at once, but less often, or they would outrun the simulated input thread. See MassFailoverTest. */
@@ -79,7 +82,11 @@ public final class Statuses {
         }
         takeAway.run();
         cluster.count(quorums.isEmpty() ? "failovers_of_nothing" : "failovers_when_" + status);
-        for (SimStream stream : notServing(List.copyOf(quorums.keySet()), FAILOVER)) {
+        List<SimStream> late = notServing(List.copyOf(quorums.keySet()), FAILOVER);
+        boolean areAllSlow = late.stream()
+                .allMatch(stream -> stream.record().quorum().stream()
+                        .anyMatch(id -> id != node.id() && cluster.machineOf(id).slowdown() > 1));
+        for (SimStream stream : areAllSlow ? notServing(late, SLOW_FAILOVER) : late) {
             // A wave may since have taken it to nodes that the status did not speak of.
             if (stream.record().quorum().equals(quorums.get(stream))) {
                 throw new Violation(
