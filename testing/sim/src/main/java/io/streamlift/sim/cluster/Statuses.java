@@ -82,11 +82,14 @@ public final class Statuses {
         }
         takeAway.run();
         cluster.count(quorums.isEmpty() ? "failovers_of_nothing" : "failovers_when_" + status);
-        List<SimStream> late = notServing(List.copyOf(quorums.keySet()), FAILOVER);
-        boolean areAllSlow = late.stream()
-                .allMatch(stream -> stream.record().quorum().stream()
-                        .anyMatch(id -> id != node.id() && cluster.machineOf(id).slowdown() > 1));
-        for (SimStream stream : areAllSlow ? notServing(late, SLOW_FAILOVER) : late) {
+        for (SimStream stream : notServing(List.copyOf(quorums.keySet()), FAILOVER)) {
+            // Asking about all at once overloads machines that stay slow.
+            if (stream.record().quorum().stream()
+                            .anyMatch(id ->
+                                    id != node.id() && cluster.machineOf(id).slowdown() > 1)
+                    && notServing(List.of(stream), SLOW_FAILOVER).isEmpty()) {
+                continue;
+            }
             // A wave may since have taken it to nodes that the status did not speak of.
             if (stream.record().quorum().equals(quorums.get(stream))) {
                 throw new Violation(
