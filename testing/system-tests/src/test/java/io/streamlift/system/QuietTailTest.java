@@ -86,7 +86,12 @@ class QuietTailTest {
         }
         try (ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = writer.scheduleAtFixedRate(
-                    () -> cluster.client.append(prefix + "/busy", oneEvent()), 0, 2, TimeUnit.MILLISECONDS);
+                    () -> {
+                        var _ = cluster.client.append(prefix + "/busy", oneEvent());
+                    },
+                    0,
+                    2,
+                    TimeUnit.MILLISECONDS);
             TestCluster.eventually("the busy tails are behind", () -> busyEvents.get() * EVENT_BYTES > warmUpBytes);
             long longestBytes = 0;
             for (int i = 1; i <= 8; i++) {
