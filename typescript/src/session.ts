@@ -1,5 +1,6 @@
 import type { IncomingMessage } from "node:http";
-import { closed, errorOf, StreamliftError, type WireError } from "./errors.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { closed, errorOf, RateLimitedError, StreamliftError, type WireError } from "./errors.js";
 import { beginHeartbeats } from "./heartbeats.js";
 import { messageSplitter } from "./lines.js";
 import { Retries } from "./retries.js";
@@ -172,6 +173,10 @@ export class Session {
       const { code, message } = outcome.error;
       if (code !== "rate_limited" && (code === "not_found" || ++failures === STEERING_ATTEMPTS)) {
         this.endAsLost(message);
+      }
+      // A worker's requests pass while other calls are held back for bytes, but must not prolong a hold of their own making.
+      if (outcome.error instanceof RateLimitedError && this.purpose.sendsHeartbeats) {
+        await sleep(outcome.error.retryAfterMillis, undefined, { ref: false });
       }
       await retries.pause();
     }

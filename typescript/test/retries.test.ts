@@ -230,13 +230,13 @@ test("a worker that reconnects names its group's incarnation, and ends if that g
 });
 
 /** A node that sends a worker three items of as many streams, and then ends its next worker. */
-async function feeding() {
+async function feeding(acknowledged: Answer = json(200, { unacknowledged: 0 })) {
   const acknowledgements: string[] = [];
   let workers = 0;
   const node = await fakeNode((response, body, request) => {
     if (request.url?.endsWith("/ack")) {
       acknowledgements.push(body);
-      json(200, { unacknowledged: 0 })(response);
+      acknowledged(response);
     } else if (++workers > 1) {
       deleted(response);
     } else {
@@ -248,6 +248,20 @@ async function feeding() {
   });
   return { acknowledgements, client: new Streamlift({ nodes: [node] }) };
 }
+
+test("an acknowledgement that is over the limit waits for as long as the node asks", async () => {
+  const times: number[] = [];
+  const { client } = await feeding((response) => {
+    times.push(performance.now());
+    limited(1)(response);
+  });
+  const worker = await client.joinGroup("g", {}, String);
+  await eventually("it is repeated", () => times.length > 1);
+  client.close();
+  await worker.ended.catch(String);
+  const [first = 0, second = 0] = times;
+  assert.ok(second - first >= 990, `it was repeated after ${second - first} ms`);
+});
 
 test("a worker acknowledges the items that follow a slow one", async () => {
   const { acknowledgements, client } = await feeding();

@@ -24,6 +24,9 @@ public final class Tail extends StreamCall {
     /** A tail that is ended sooner than this after opening keeps its setbacks, so that flapping slows down. */
     private static final long STEADY_MILLIS = 1_000;
 
+    /** A node that cannot read what it owes lets go of the tail sooner than this. */
+    private static final long KEPT_WAITING_MILLIS = 5_000;
+
     /** The window starts at this, and doubles while deliveries fill it and the caller keeps up, as TCP's does. */
     private static final int FIRST_WINDOW_BYTES = 128 << 10;
 
@@ -299,12 +302,17 @@ public final class Tail extends StreamCall {
         return timeoutMillis >= millis;
     }
 
-    /** If the tail was being served, the time to find it another node starts now. An opening alone is no service. */
+    /**
+     * If the tail was being served, the time to find it another node starts now. An opening alone is no service, but that time stands
+     * still while a node keeps the tail waiting for its turn, as under a token's limit.
+     */
     void interrupted(long nowMillis) {
         lastAttemptFailed |= open;
         if (open && !starved) {
             deadlineMillis = nowMillis + timeoutMillis;
             setbacks = nowMillis - sentMillis >= STEADY_MILLIS ? 0 : setbacks;
+        } else if (open && nowMillis - sentMillis >= Math.min(KEPT_WAITING_MILLIS, timeoutMillis / 2)) {
+            deadlineMillis = Math.min(nowMillis + timeoutMillis, deadlineMillis + nowMillis - sentMillis);
         }
     }
 

@@ -162,6 +162,23 @@ class TailTest {
     }
 
     @Test
+    void aTailThatHasWaitedForItsTurnBeyondItsTimeoutStillFollowsItsStream() {
+        for (int id = 1; id <= 3; id++) {
+            cluster.node(id).answers(request -> new Response.Subscribed(request.id(), 0, StreamRecord.NONE, 10));
+        }
+        subscribe(0);
+        for (int node = 1; node <= 2; node++) {
+            cluster.run(2 * ScriptedCluster.TIMEOUT_MILLIS);
+            long id = cluster.requests(Request.Subscribe.class).get(node - 1).id();
+            cluster.node(node).push(ScriptedCluster.redirect(id, 1 + node, node + 1, 1, 2, 3));
+        }
+        cluster.run(100);
+
+        assertThat(cluster.requests(Request.Subscribe.class)).hasSize(3);
+        assertThat(heard).containsExactly("open at 0");
+    }
+
+    @Test
     void aTailThatIsEndedAsSoonAsItOpensSlowsDown() {
         for (int id = 1; id <= 3; id++) {
             cluster.node(id).script = request -> List.of(
