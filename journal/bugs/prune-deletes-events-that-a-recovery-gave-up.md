@@ -13,3 +13,5 @@ Carrying the events forward into each generation was the other option. An entry 
 **Limits.** A recovery below cluster version 5 records lost first events as truncated, and a prune believes that. Events that expired under a limit which was lifted later count as lost, if the stream was also recovered.
 
 **Tests.** `FlakyBucketTest.aPruneSparesTheLastCopyOfEventsThatARecoveryGaveUp` and `aRecoveryThatLostNothingButWhatWasToGoStopsNoPrune`.
+
+**Found in the fix.** An outside test of the operator's tools, by a model, showed that a prune still deleted such events if an incremental generation from before the recovery stayed. That generation's entry counted as a copy, although it only pointed into the deleted one. The comparison is now with the oldest generation that stays whole, and covers all before it. The test is `FlakyBucketTest.anEntryThatOnlyPointsIntoAnEarlierGenerationIsNoCopy`.

@@ -8,6 +8,7 @@ import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * Finds the generations of a part that can be deleted. It needs no lock. A run that claims its generation after the listing here builds
@@ -54,11 +55,15 @@ public final class Prune {
         if (unneeded.isEmpty() || !last.hasRecoveredStream()) {
             return;
         }
-        Generation oldestLeft = last.directory().generations(last.part()).stream()
-                .filter(each -> each.number() > unneeded.getFirst().number() && each.isFinished())
+        List<Generation> all = last.directory().generations(last.part());
+        // One that stays only for the sake of later ones may build on those that go, and then cannot be restored.
+        Generation oldestLeft = all.stream()
+                .filter(each -> each.isFinished() && isWholeAfter(unneeded.getFirst(), each))
                 .findFirst()
                 .orElse(last);
-        for (Generation doomed : unneeded) {
+        for (Generation doomed : all.reversed().stream()
+                .filter(each -> each.number() < oldestLeft.number())
+                .toList()) {
             LostEvents byThen = new LostEvents(doomed, oldestLeft);
             LostEvents byNow = new LostEvents(doomed, last);
             List<StreamName> named = new ArrayList<>();
@@ -89,12 +94,23 @@ public final class Prune {
         }
     }
 
+    private static boolean isWholeAfter(Generation deleted, Generation generation) {
+        List<String> gaps = new ArrayList<>();
+        return generation.number() > deleted.number()
+                && oldestNeededBy(generation, gaps::add) > deleted.number()
+                && gaps.isEmpty();
+    }
+
     private static int oldestNeededBy(Generation generation) {
+        return oldestNeededBy(generation, gap -> {
+            throw notWhole(generation, gap);
+        });
+    }
+
+    private static int oldestNeededBy(Generation generation, Consumer<String> gaps) {
         AtomicInteger oldest = new AtomicInteger(generation.number());
         generation.forEachSegment(
-                gap -> {
-                    throw notWhole(generation, gap);
-                },
+                gaps,
                 segment -> segment.stream()
                         .flatMap(saved -> saved.extents().stream())
                         .mapToInt(Extent::generation)

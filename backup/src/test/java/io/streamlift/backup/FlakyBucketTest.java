@@ -93,6 +93,19 @@ class FlakyBucketTest {
         assertThat(connect(0).generations(Part.WHOLE)).hasSize(1);
     }
 
+    @Test
+    void anEntryThatOnlyPointsIntoAnEarlierGenerationIsNoCopy() {
+        ChangingStream stream = streams.getFirst();
+        stream.append(2, 2);
+        backUp(connect(0), false);
+        streams.getLast().append(3);
+        backUp(connect(0), false);
+        stream.recoverWith(0);
+        backUp(connect(0), false);
+
+        assertThatThrownBy(() -> prune(connect(0), 1)).hasMessageContaining("has given up, in [s0]");
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 0, 0, 0", "2, 0, 0, 2", "2, 0, 7, 0", "2, 1000, 0, 0"})
     void aRecoveryThatLostNothingButWhatWasToGoStopsNoPrune(
