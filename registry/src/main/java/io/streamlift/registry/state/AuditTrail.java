@@ -38,7 +38,8 @@ record AuditTrail(Tables tables) {
     RegistryReply add(NodeRequest.AddAuditNotes request) {
         require(!tables.globals.replays(OldRule.NO_AUDIT_TRAIL), "the audit trail begins with 'cluster finalize'");
         require(tables.nodes.exists(request.node()), "there is no node " + request.node());
-        if (tables.audit.takeBatch(request.node(), request.process(), request.batch())) {
+        if (tables.audit.takeBatch(
+                request.node(), request.process(), request.batch(), tables.globals.hasFifthVersion())) {
             for (AuditNote note : request.notes()) {
                 add(
                         note.erased() == 0 ? Section.DELETIONS : Section.ERASURES,

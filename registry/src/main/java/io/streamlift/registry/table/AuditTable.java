@@ -2,6 +2,7 @@ package io.streamlift.registry.table;
 
 import io.streamlift.protocol.registry.Actor;
 import io.streamlift.protocol.registry.AuditEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The audit trail. Each {@link Section} is a ring of rows, so it is bounded, and a flood of one kind of change pushes out no other. Only
@@ -17,6 +19,9 @@ import java.util.stream.LongStream;
 public final class AuditTable {
     /** How many entries each section keeps. */
     public static final int CAPACITY = 50_000;
+
+    /** A node sends what its earlier processes have left, and does so again if it is killed before it has noted the answers. */
+    private static final int PROCESSES_KEPT = 16;
 
     /** Stored by ordinal. */
     public enum Section {
@@ -35,12 +40,19 @@ public final class AuditTable {
     /** How many entries each section has ever had. */
     private final long[] counts = new long[Section.values().length];
 
-    private final Map<Integer, LastBatch> byNode = new HashMap<>();
+    /** The last batch of each of a node's processes, the most recent first. */
+    private final Map<Integer, List<LastBatch>> byNode = new HashMap<>();
 
     AuditTable(Meta meta) {
         this.meta = meta;
         meta.load(Meta.Kind.AUDIT, in -> counts[in.oneOf(Section.values()).ordinal()] = in.varlong());
-        meta.load(Meta.Kind.AUDIT_SENDER, in -> byNode.put(in.varint(), new LastBatch(in.fixed64(), in.varlong())));
+        meta.load(Meta.Kind.AUDIT_SENDER, in -> {
+            List<LastBatch> known = new ArrayList<>();
+            byNode.put(in.varint(), known);
+            while (in.hasMore()) {
+                known.add(new LastBatch(in.fixed64(), in.varlong()));
+            }
+        });
     }
 
     public long lastNumber() {
@@ -56,17 +68,24 @@ public final class AuditTable {
         });
     }
 
-    /** Notes that batch of a node's process, and says whether it is new. */
-    public boolean takeBatch(int node, long process, long number) {
-        LastBatch last = byNode.get(node);
-        if (last != null && last.process == process && last.number >= number) {
+    /** Notes that batch of a node's process, and says whether it is new. Below the fifth version, only the node's last process is known. */
+    public boolean takeBatch(int node, long process, long number, boolean hasFifthVersion) {
+        List<LastBatch> before = byNode.getOrDefault(node, List.of());
+        if (before.stream().anyMatch(last -> last.process == process && last.number >= number)) {
             return false;
         }
-        byNode.put(node, new LastBatch(process, number));
+        List<LastBatch> known = Stream.concat(
+                        Stream.of(new LastBatch(process, number)),
+                        before.stream().filter(last -> last.process != process))
+                .limit(hasFifthVersion ? PROCESSES_KEPT : 1)
+                .toList();
+        byNode.put(node, known);
         meta.put(Meta.key(Meta.Kind.AUDIT_SENDER, node), out -> {
             out.varint(node);
-            out.fixed64(process);
-            out.varint(number);
+            for (LastBatch last : known) {
+                out.fixed64(last.process);
+                out.varint(last.number);
+            }
         });
         return true;
     }

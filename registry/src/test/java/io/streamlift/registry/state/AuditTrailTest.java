@@ -139,6 +139,19 @@ class AuditTrailTest {
         }
     }
 
+    /** A node that is killed before it has rewritten its file sends the batches of its earlier processes once more. */
+    @Test
+    void aBatchThatComesAgainAfterThoseOfALaterProcessIsRecordedOnce() {
+        var ofFirst = new NodeRequest.AddAuditNotes(1, 5, 1, List.of(erasure(1)));
+        var ofSecond = new NodeRequest.AddAuditNotes(1, 6, 1, List.of(erasure(2)));
+        scene.apply(List.of(ofFirst, ofSecond));
+        scene.registry = new Registry(scene.store);
+
+        scene.apply(List.of(ofFirst, ofSecond, new NodeRequest.AddAuditNotes(1, 6, 2, List.of(erasure(3)))));
+
+        assertThat(after(0)).hasSize(3);
+    }
+
     @Test
     void aSplitBackupIsAsOldAsItsOldestPartAndNoneIsFromTheFuture() {
         report(100, 1, 1);
