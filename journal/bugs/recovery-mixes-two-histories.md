@@ -12,6 +12,6 @@
 
 **Cost.** A recovery reads up to four more pieces for each pair of stretches. A copy from before an exclusion no longer fills a hole that reaches to its own end, since no event is left to compare.
 
-**What stays.** A salvage can still join two histories if they part inside a hole, and the excluded copy ends exactly where that hole does.
+**The salvage, later.** It could still join two histories if they parted inside a hole, and the excluded copy ended exactly where that hole did. But each node that stays notes in its identity whom it has gone on without. If any copy of a stream is on such a node, a salvage now applies the rule of a recovery. Applying it to every stream would have given up the last events of any that had merely moved, and was damaged at its end. The test is `RecoveryPlanTest.aSalvageJoinsNoTwoHistoriesAtAHole`. It was not run on real directories.
 
 **Test.** `RecoveryPlanTest.anExcludedCopyFillsAHoleOnlyWithTheStreamsOwnEvents`.

@@ -149,8 +149,9 @@ final class OfflineBackup {
         if (record.retention().deleted()) {
             return saved;
         }
-        RecoveryPlan<StoppedNode> plan = RecoveryPlan.of(
+        RecoveryPlan<StoppedNode> plan = RecoveryPlan.ofSalvage(
                 record,
+                this::wasExcluded,
                 found.holders.stream()
                         .flatMap(node -> node.salvage().copiesOf(found.stream, node, Salvage.PART_BYTES).stream())
                         .sorted(SalvagedBirths.LONGEST_MEASURED_FIRST)
@@ -165,6 +166,12 @@ final class OfflineBackup {
         return saved.withGoneIds(requireNonNull(goneIds.get()))
                 .withEvents(first, extents, SalvagedBirths.of(plan, timeOfDay.getAsLong()))
                 .withProblem(problemOf(found, record, plan));
+    }
+
+    private boolean wasExcluded(StoppedNode holder) {
+        return nodes.stream()
+                .map(StoppedNode::excluded)
+                .anyMatch(ids -> holder.id() == NodeList.NOBODY ? !ids.isEmpty() : ids.contains(holder.id()));
     }
 
     /** Repair may have had yet to grow a recovered stream. */

@@ -87,6 +87,15 @@ final class StoppedNode {
                 .orElse(0L);
     }
 
+    /** The peers that one of its streams has gone on without, after a vouch. */
+    NodeList excluded() {
+        return directory
+                .identity()
+                .map(Identity::facts)
+                .map(NodeFacts::excluded)
+                .orElse(NodeList.EMPTY);
+    }
+
     Path path() {
         return directory.path();
     }

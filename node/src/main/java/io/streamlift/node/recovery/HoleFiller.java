@@ -54,8 +54,8 @@ final class HoleFiller {
 
     /**
      * After an exclusion, a stream may commit other events at positions that an excluded copy has as committed. So across one, two logs agree
-     * only as far as they are seen to have the same event. That also goes for any two that are seen to differ, since a salvage knows of no
-     * exclusion. Holes end where stretches begin, so the first and last event of each stretch are enough to compare.
+     * only as far as they are seen to have the same event. That also goes for any two that are seen to differ, since a salvage may not know of
+     * the exclusion. Holes end where stretches begin, so the first and last event of each stretch are enough to compare.
      */
     private static <T> Point unlessForked(Copy<T> copy, Copy<T> log, Point agreed, LastExclusion exclusion) {
         if (epochOf(copy) == epochOf(log)) {

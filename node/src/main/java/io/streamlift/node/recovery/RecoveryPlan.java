@@ -217,7 +217,13 @@ public final class RecoveryPlan<T> {
         return new RecoveryPlan<>(record, exclusion, copies);
     }
 
-    /** The same, where no registry can say whether the stream has excluded members. */
+    /** The same, where only the nodes remember whom some stream has gone on without, and not which stream or when. */
+    public static <T> RecoveryPlan<T> ofSalvage(StreamRecord record, Predicate<T> wasExcluded, List<Copy<T>> copies) {
+        boolean mayHaveForked = copies.stream().map(Copy::holder).anyMatch(wasExcluded);
+        return of(record, mayHaveForked ? new LastExclusion(record.epoch(), 0) : LastExclusion.NONE, copies);
+    }
+
+    /** The same, for a stream that has excluded no member. */
     public static <T> RecoveryPlan<T> of(StreamRecord record, List<Copy<T>> copies) {
         return of(record, LastExclusion.NONE, copies);
     }

@@ -329,6 +329,23 @@ class RecoveryPlanTest {
                 assertThat(part.events().toEvents(part.firstPosition())).allMatch(event -> event.timeMillis() == 0));
     }
 
+    /** The histories part inside the hole, and the excluded copy ends with it, so no event can be seen to differ. */
+    @Test
+    void aSalvageJoinsNoTwoHistoriesAtAHole() {
+        Ballot later = new Ballot(4, false, 1, 1, 2);
+        Point oldEnd = new Point(LATEST, 30);
+        Point newEnd = new Point(later, 100);
+        Copy<String> excluded = forkedAt(25, copy("excluded", 3, 0, oldEnd, oldEnd, stretch(0, LATEST, 30)));
+        Copy<String> damaged = copy("damaged", 4, 0, newEnd, newEnd, stretch(0, later, 20), stretch(30, later, 100));
+
+        RecoveryPlan<String> plan = RecoveryPlan.ofSalvage(
+                RECORD.movedTo(NodeList.of(1, 2), NodeList.EMPTY), "excluded"::equals, List.of(excluded, damaged));
+
+        assertThat(plan.isDamaged()).isTrue();
+        plan.read((part, _) ->
+                assertThat(part.events().toEvents(part.firstPosition())).allMatch(event -> event.timeMillis() == 0));
+    }
+
     private static StreamRecord recoveredFrom(Point end, Point committed) {
         ForcedRecovery recovery =
                 ForcedRecovery.NONE.then(4, ForcedRecovery.fingerprint(end.rank()), Lineage.describe(end, committed));
