@@ -153,9 +153,23 @@ class WipedTimeTest {
         assertThat(wipedAgeOf(c)).isBetween(ofMinutes(15), ofMinutes(17));
     }
 
-    /** Their owner's clock stands still, so it never finds them old enough to free. */
     @Test
     void deletedEventsThatTheirSenderKeptForLongTakeTheTimeBackToBeforeTheirDeletion() {
+        long deletedNanos = deleteOnAAndWipeBLongAfter();
+
+        stream.moveAndAwaitSettled("b");
+        assertThat(Wiping.marksOn(b)).hasSize(2);
+        assertWipedNoLaterThan(b, deletedNanos);
+
+        cluster.runFor(ofSeconds(2));
+        b.crash();
+        b.start();
+        cluster.runUntil(b::isServing);
+        assertWipedNoLaterThan(b, deletedNanos);
+    }
+
+    /** Their owner's clock stands still, so it never finds them old enough to free. */
+    private long deleteOnAAndWipeBLongAfter() {
         appendMarked(2);
         stream.retainAndAwait(new RetentionChange(1, null, false));
         long deletedNanos = cluster.world().nowNanos();
@@ -168,16 +182,7 @@ class WipedTimeTest {
         Wiping.begin(b);
         cluster.runFor(ofMinutes(1));
         assertThat(wipedAgeOf(b)).isLessThan(ofSeconds(61));
-
-        stream.moveAndAwaitSettled("b");
-        assertThat(Wiping.marksOn(b)).hasSize(2);
-        assertWipedNoLaterThan(b, deletedNanos);
-
-        cluster.runFor(ofSeconds(2));
-        b.crash();
-        b.start();
-        cluster.runUntil(b::isServing);
-        assertWipedNoLaterThan(b, deletedNanos);
+        return deletedNanos;
     }
 
     @Test
@@ -201,6 +206,21 @@ class WipedTimeTest {
         cluster.runFor(TIME_TO_SEAL);
         assertThat(Wiping.holds(b, hash)).isTrue();
         erase(1);
+
+        Wiping.require(cluster);
+
+        assertThat(cluster.nodes()).noneMatch(node -> Wiping.holds(node, hash));
+    }
+
+    @Test
+    void norAnyHashOfAStreamThatIsDeletedForGood() {
+        stream.appendAndAwaitAck("first life");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.retainAndAwait(new RetentionChange(Request.END, null, false));
+        long hash = EventBlock.of(appendMarked(1)).digestOfFirst();
+        cluster.runFor(TIME_TO_SEAL);
+        assertThat(Wiping.holds(b, hash)).isTrue();
+        stream.retainAndAwait(new RetentionChange(Request.END, null, true));
 
         Wiping.require(cluster);
 
