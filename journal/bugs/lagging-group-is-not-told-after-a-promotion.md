@@ -12,6 +12,14 @@ Telling every inherited group as soon as anything has expired would have needed 
 
 **Cost.** For each mark, a group costs one read of each of its checkpoints and one append on the standby. One that has yet to pass the last mark is read every five seconds. A group that lags by over 30/32 of `--keep` may be told needlessly, and so may one that the mirror has known for only a few seconds.
 
-**Still open.** A group of which nothing has reached the standby passes for a new one. Only telling every new group would cover that.
+**Still open.** A group of which nothing has reached the standby passes for a new one. No rule on the standby can mend that. Take one run in which the mirror dies and the source then makes the group, and another in which the group is first made after the promotion. The standby holds the same bytes and is sent the same request in both. The first is owed the earlier events, and the second is promised that it begins with the next append.
+
+| option | verdict |
+|---|---|
+| Tell every new group, for good or for as long as the feed keeps | It stops groups that are really new, on every cluster that was promoted after a disaster. |
+| Begin every new group at the promotion | A new group gets events from before it was made, and acts on them. |
+| The source makes a group only once the mirror has noted it | It is the only exact way. But no group could be made while the mirror or the standby is down, and nothing at the source waits for the mirror. |
+
+The group's creation is lost like any other change within the lag. `mirror promote` now says so, and how to start such a group. `MirrorIssues` shows the fault.
 
 **Tests.** `InheritedGroupTest`.

@@ -13,6 +13,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.StreamEntry;
 import io.streamlift.protocol.stream.GoneIds;
@@ -133,6 +134,9 @@ final class StreamBackup {
         StreamRecord record = state.record();
         if (!record.exists()) {
             throw new BackupException("the registry lists it, but its node does not know it");
+        }
+        if (StandbyNote.isInGap(record.recovery(), state.firstPosition(), state.nextPosition())) {
+            throw new BackupException(StandbyNote.IN_GAP);
         }
         // Every set of metadata makes an epoch, together with its limits.
         StreamSource.Described described =

@@ -7,8 +7,6 @@ import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StandbyNote;
-import io.streamlift.protocol.cluster.StreamRecord;
-import io.streamlift.protocol.stream.GoneIds;
 import java.util.concurrent.CompletableFuture;
 
 /** How a standby's stream differs from its source for good, and what it still takes then. */
@@ -46,6 +44,16 @@ final class Divergence {
         return copy.first() < Math.min(below, copy.end()) && state.firstPosition() <= below && !isOverCount ? below : 0;
     }
 
+    /** The source's first position, but for what its recovery may have lost. Below the fifth version, it recorded that as truncated. */
+    long deletedBelow(Response.Surveyed state) {
+        Retention theirs = state.record().retention();
+        long lostBelow = lostBelow(state);
+        if (lostBelow == 0) {
+            return theirs.firstPosition();
+        }
+        return theirs.truncatedBelow() < lostBelow ? theirs.truncatedBelow() : 0;
+    }
+
     static String describeLoss(long lostBelow) {
         return "the source's recovery has given up the events below " + lostBelow + ", which the standby keeps";
     }
@@ -57,13 +65,11 @@ final class Divergence {
     CompletableFuture<Boolean> stop(Response.Surveyed state, String reason) {
         ForcedRecovery own = copy.record().recovery();
         if (!(StandbyNote.of(own) instanceof StandbyNote.Lost) || own.unconfirmedCut() > 0) {
-            ForcedRecovery restore =
-                    own.isRestore() ? own : StandbyRecords.recoveryFor(StreamRecord.NONE, own.epoch(), GoneIds.NONE);
-            ForcedRecovery noted = lossNote(state).on(restore.withCuts(restore.cut(), 0));
+            ForcedRecovery noted = lossNote(state).on(own.withCuts(own.cut(), 0));
             return then(copy.remember(pair.standby(), noted), () -> stop(state, reason));
         }
         Retention theirs = state.record().retention();
-        long first = lostBelow(state) > 0 ? 0 : Math.min(theirs.firstPosition(), copy.end());
+        long first = Math.min(deletedBelow(state), copy.end());
         return then(
                 retention.retain(first, theirs),
                 () -> then(erasures.copy(state), () -> {
@@ -106,7 +112,7 @@ final class Divergence {
         long noted = StandbyNote.of(own) instanceof StandbyNote.Lost lost ? lost.belowPosition() : -1;
         // Only a stream that has stopped leaves a recovery unrecorded. One that goes on may meet another.
         boolean hasStopped = noted >= 0 && own.unconfirmedCut() == 0;
-        boolean isNews = !isRecorded(state) && own.isRestore() && !hasStopped;
+        boolean isNews = !isRecorded(state) && !hasStopped;
         long theirFirst = Math.min(state.record().retention().firstPosition(), StandbyNote.MAX_POSITION);
         return new StandbyNote.Lost(isNews ? theirFirst : Math.max(0, noted));
     }

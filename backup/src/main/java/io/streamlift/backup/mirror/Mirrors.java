@@ -100,9 +100,10 @@ public final class Mirrors {
             var promotion = new Promotion(
                     new SocketLink(standby, network),
                     timeout.toMillis(),
+                    acceptsIncomplete,
                     new SecureRandom(),
                     System::currentTimeMillis);
-            MirrorReport last = await(standby, _ -> promotion.begin(acceptsIncomplete));
+            MirrorReport last = await(standby, _ -> promotion.begin());
             if (last.phase() == MirrorReport.Phase.PROMOTED) {
                 return last;
             }

@@ -134,8 +134,8 @@ final class Pass {
                         || isUnannounced
                         || !StandbyRecords.agree(each.record(), copy)
                         || takesUpDoubt(each, copy)) {
-                    boolean expiresSooner = copy != null && StandbyRecords.expiresSooner(each.record(), copy);
-                    tasks.add(() -> check(each.stream(), hasMetadata)
+                    boolean expiresSooner = copy != null && StandbyRecords.mayExpireSooner(each.record(), copy);
+                    tasks.add(() -> check(each.stream(), copy == null ? 0 : copy.epoch(), hasMetadata)
                             .thenAccept(isSettled -> leavesShorterAge |= expiresSooner && !isSettled));
                 }
             }
@@ -184,11 +184,11 @@ final class Pass {
     }
 
     /** Says whether the stream is settled. One that fails is left to the problems, if they have room for it. */
-    private CompletableFuture<Boolean> check(StreamName stream, boolean withMetadata) {
-        return streams.check(stream, withMetadata, isCopy ? Pace.APPENDS : Pace.NONE)
+    private CompletableFuture<Boolean> check(StreamName stream, int listedEpoch, boolean withMetadata) {
+        return streams.check(stream, listedEpoch, withMetadata, isCopy ? Pace.APPENDS : Pace.NONE)
                 .thenCompose(outcome -> outcome.isSettled() || outcome.isNoted()
                         ? completedFuture(outcome.isSettled())
-                        : later(() -> check(stream, withMetadata)));
+                        : later(() -> check(stream, listedEpoch, withMetadata)));
     }
 
     /** Never completes if the pass has been stopped by then. */

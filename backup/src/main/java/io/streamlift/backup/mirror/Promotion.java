@@ -9,6 +9,7 @@ import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.mirror.MirrorReport;
@@ -51,20 +52,28 @@ public final class Promotion {
 
     private final Cluster standby;
     private final Reports reports;
+    private final boolean acceptsIncomplete;
 
     /** The quorums on which a stream has failed. */
     private final Set<NodeList> failedQuorums = new HashSet<>();
 
-    public Promotion(Link standby, long timeoutMillis, RandomGenerator random, LongSupplier timeOfDay) {
+    /** With {@code acceptsIncomplete} it also opens what the mirror had yet to finish copying. */
+    public Promotion(
+            Link standby,
+            long timeoutMillis,
+            boolean acceptsIncomplete,
+            RandomGenerator random,
+            LongSupplier timeOfDay) {
+        this.acceptsIncomplete = acceptsIncomplete;
         this.standby = Cluster.standby(standby).waiting(timeoutMillis);
         reports = new Reports(this.standby, random, timeOfDay);
     }
 
     /** Tells the mirror to stop, and gives what it last knew. Only the cluster's admin is told the lineage, and may go on. */
-    public CompletableFuture<MirrorReport> begin(boolean acceptsIncomplete) {
+    public CompletableFuture<MirrorReport> begin() {
         return reports.last()
                 .thenCompose(_ -> standby.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class))
-                .thenCompose(_ -> reach(Phase.PROMOTING, acceptsIncomplete));
+                .thenCompose(_ -> reach(Phase.PROMOTING));
     }
 
     /** Completes once each stream has been opened or has failed. */
@@ -78,10 +87,10 @@ public final class Promotion {
 
     /** For when no stream has failed. */
     public CompletableFuture<MirrorReport> finish() {
-        return reach(Phase.PROMOTED, true);
+        return reach(Phase.PROMOTED);
     }
 
-    private CompletableFuture<MirrorReport> reach(Phase phase, boolean acceptsIncomplete) {
+    private CompletableFuture<MirrorReport> reach(Phase phase) {
         return reports.last().thenCompose(stored -> {
             MirrorReport last = stored.report();
             if (last.phase().compareTo(phase) >= 0) {
@@ -92,7 +101,7 @@ public final class Promotion {
                         + " missing or far behind. If the source is gone for good, give --accept-incomplete");
             }
             return reports.append(stored.end(), last.in(phase))
-                    .thenCompose(isStored -> isStored ? completedFuture(last) : reach(phase, acceptsIncomplete));
+                    .thenCompose(isStored -> isStored ? completedFuture(last) : reach(phase));
         });
     }
 
@@ -139,7 +148,9 @@ public final class Promotion {
                     if (MirrorException.kindOf(failure) == MirrorException.Kind.FATAL) {
                         return failedFuture(failure);
                     }
-                    failedQuorums.add(quorum);
+                    if (MirrorException.kindOf(failure) == MirrorException.Kind.PASSING) {
+                        failedQuorums.add(quorum);
+                    }
                     listener.failed(
                             stream,
                             String.valueOf(MirrorException.causeOf(failure).getMessage()));
@@ -166,10 +177,14 @@ public final class Promotion {
             ForcedRecovery recovery = record.recovery();
             long end = state.nextPosition();
             if (StandbyRecords.restsOnSkip(record, end)) {
-                StandbyStream copy = new StandbyStream(stream);
+                StandbyStream copy = new StandbyStream(stream, record.epoch());
                 return copy.look(standby)
                         .thenCompose(isKnown -> isKnown ? copy.settleSkip(standby) : completedFuture(false))
                         .thenCompose(_ -> open(stream, copy.record().epoch(), attempt + 1));
+            }
+            if (!acceptsIncomplete && StandbyNote.isInGap(recovery, state.firstPosition(), end)) {
+                throw MirrorException.diverged(
+                        StandbyNote.IN_GAP + "; to open it with no events, give --accept-incomplete");
             }
             if (isShut(recovery, end)) {
                 return standby.recordRestore(stream, record.epoch(), recovery.givenUpAt(end))

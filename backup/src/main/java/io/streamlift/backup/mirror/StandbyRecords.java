@@ -35,13 +35,32 @@ final class StandbyRecords {
                 && copy.retention().firstKept(end) < skip.firstPosition();
     }
 
-    static boolean expiresSooner(StreamRecord source, StreamRecord copy) {
-        long theirs = source.retention().maxAgeMillis();
-        long own = copy.retention().maxAgeMillis();
-        return own != Retention.UNLIMITED
-                && own != HIDING_AGE_MILLIS
-                && copy.recovery().isStandby()
-                && (theirs == Retention.UNLIMITED || own < theirs);
+    /** Whether the standby's stream has a shorter age limit than its source, or a mirror that is late may yet give it one. */
+    static boolean mayExpireSooner(StreamRecord source, StreamRecord copy) {
+        Retention own = copy.retention();
+        StandbyNote note = StandbyNote.of(copy.recovery());
+        return note instanceof StandbyNote.Shortening
+                || note instanceof StandbyNote.Filling
+                || (copy.recovery().isStandby()
+                        && own.maxAgeMillis() != HIDING_AGE_MILLIS
+                        && hasShorterAge(own, source.retention()));
+    }
+
+    /** Whether those limits have a shorter age, and nothing in the record would make a sweep look at the stream. */
+    static boolean needsNoteToShorten(StreamRecord copy, Retention wanted) {
+        return hasShorterAge(wanted, copy.retention()) && !asksForCheck(StandbyNote.of(copy.recovery()));
+    }
+
+    private static boolean asksForCheck(StandbyNote note) {
+        return switch (note) {
+            case StandbyNote.Lost _, StandbyNote.Filling _, StandbyNote.Shortening _ -> true;
+            case StandbyNote.None _, StandbyNote.Skip _ -> false;
+        };
+    }
+
+    private static boolean hasShorterAge(Retention one, Retention other) {
+        return one.maxAgeMillis() != Retention.UNLIMITED
+                && (other.maxAgeMillis() == Retention.UNLIMITED || one.maxAgeMillis() < other.maxAgeMillis());
     }
 
     static boolean hidesStandIns(Retention retention) {
@@ -63,7 +82,7 @@ final class StandbyRecords {
         }
         ForcedRecovery own = copy.recovery();
         return own.isStandby()
-                && !(StandbyNote.of(own) instanceof StandbyNote.Lost)
+                && !asksForCheck(StandbyNote.of(own))
                 && remembers(own, source, own.goneIds())
                 && held.hasLimitsOf(wanted)
                 && held.truncatedBelow() >= wanted.truncatedBelow()

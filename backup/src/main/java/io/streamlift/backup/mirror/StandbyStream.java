@@ -26,14 +26,17 @@ final class StandbyStream {
     private static final int STAND_INS_AT_ONCE = 10_000;
 
     private final StreamName name;
+    private final int listedEpoch;
     private StreamRecord record = StreamRecord.NONE;
     private long first;
     private long end;
     private @Nullable LastEvent last;
     private boolean known;
 
-    StandbyStream(StreamName name) {
+    /** The registry has shown {@code listedEpoch}, which the leader may not have heard of. */
+    StandbyStream(StreamName name, int listedEpoch) {
         this.name = name;
+        this.listedEpoch = listedEpoch;
     }
 
     boolean isKnown() {
@@ -64,7 +67,7 @@ final class StandbyStream {
     }
 
     CompletableFuture<Boolean> look(Cluster standby) {
-        return standby.survey(name, record.epoch()).thenCompose(state -> {
+        return standby.survey(name, Math.max(listedEpoch, record.epoch())).thenCompose(state -> {
             record = state.record();
             first = state.firstPosition();
             end = state.nextPosition();
@@ -97,6 +100,15 @@ final class StandbyStream {
             record = next;
             return knownIf(next.epoch() == epoch + 1 && next.recovery().equals(recovery));
         });
+    }
+
+    StandbyNote note() {
+        return StandbyNote.of(record.recovery());
+    }
+
+    /** Changes nothing but the note. */
+    CompletableFuture<Boolean> note(Cluster standby, StandbyNote note) {
+        return remember(standby, note.on(record.recovery()));
     }
 
     CompletableFuture<Boolean> change(Cluster standby, RetentionChange change) {
@@ -135,7 +147,7 @@ final class StandbyStream {
     private CompletableFuture<Boolean> dropSkip(Cluster standby) {
         return record.firstKept(end) > retention().firstKept(end)
                 ? completedFuture(knownIf(false))
-                : remember(standby, new StandbyNote.None().on(record.recovery()));
+                : note(standby, new StandbyNote.None());
     }
 
     /** Fills some of the positions below that one, whose events the source no longer has. The stream's age limit must hide them. */

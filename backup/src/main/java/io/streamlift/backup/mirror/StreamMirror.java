@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *   look -> create -> read, survey -> compare -> limits -> metadata -> record the recovery -> import -> truncate
  * </pre>
  *
- * <p>No step leaves the standby's stream empty unless the source's was, but for a gap that one import cannot fill. See {@link Step}.
+ * <p>No step leaves the standby's stream empty unless the source's was, but for a gap that one import cannot fill, which its record then
+ * notes. See {@link Step}.
  */
 final class StreamMirror {
     private static final int MAX_ROUNDS_IN_VAIN = 10;
@@ -140,6 +141,11 @@ final class StreamMirror {
         if (!copy.record().recovery().isStandby()) {
             throw MirrorException.diverged(
                     "the standby's stream was not made by the mirror, or was recovered by force below cluster version 5");
+        }
+        if (!copy.record().recovery().isRestore()) {
+            // The standby has recovered the stream. Only the earlier record knows what the source has lost.
+            return again(
+                    copy.remember(standby(), StandbyNote.restoreOf(copy.record().recovery())));
         }
         if (StandbyRecords.restsOnSkip(copy.record(), copy.end())) {
             return again(copy.settleSkip(standby()));
@@ -262,7 +268,9 @@ final class StreamMirror {
      * @param dropsOld whether the events that the standby shows must go before any others come
      */
     private CompletableFuture<Boolean> follow(Response.Page page, Response.Surveyed state, boolean dropsOld) {
-        boolean canSkip = context.watch().hasFifthVersion() && state.nextPosition() <= StandbyNote.MAX_POSITION;
+        boolean takesNotes = context.watch().hasFifthVersion();
+        // A skip would take the place of the note while the stream is still empty.
+        boolean canSkip = takesNotes && state.nextPosition() <= StandbyNote.MAX_POSITION && !isInGap(state);
         Step step = Step.of(copy, page, state, canSkip);
         Retention wanted = state.record().retention();
         if (step.gap() > MAX_GAP_EVENTS) {
@@ -271,9 +279,16 @@ final class StreamMirror {
                         + " events beyond the standby's end, which is at " + copy.end());
             });
         }
+        if (takesNotes && StandbyRecords.needsNoteToShorten(copy.record(), wanted)) {
+            // The limit must be seen at the source again once the note is there.
+            return again(copy.note(standby(), new StandbyNote.Shortening()));
+        }
         boolean hides = step.leavesGap() && !StandbyRecords.hidesStandIns(wanted);
         Retention limits = hides ? wanted.withLimits(StandbyRecords.HIDING_AGE_MILLIS, wanted.maxCount()) : wanted;
         boolean empties = copy.last() != null && (step.leavesGap() || (dropsOld && !step.restarts()));
+        if (takesNotes && empties && step.leavesGap() && hasEvents(state) && !isFilling()) {
+            return then(copy.note(standby(), new StandbyNote.Filling()), () -> follow(page, state, dropsOld));
+        }
         long first = empties ? copy.end() : step.restarts() ? 0 : truncationFor(state);
         if (!retention.keeps(first, limits)) {
             return then(retention.retain(first, limits), () -> follow(page, state, dropsOld && !empties));
@@ -287,6 +302,18 @@ final class StreamMirror {
                                 () -> step.leavesGap()
                                         ? fillGap(step, page, state)
                                         : store(step, standIns, page, state))));
+    }
+
+    private boolean isFilling() {
+        return copy.note() instanceof StandbyNote.Filling;
+    }
+
+    private boolean isInGap(Response.Surveyed state) {
+        return isFilling() && copy.last() == null && hasEvents(state);
+    }
+
+    private static boolean hasEvents(Response.Surveyed state) {
+        return state.firstPosition() < state.nextPosition();
     }
 
     private CompletableFuture<StandIns> standInsFor(Step step, Response.Surveyed state) {
@@ -313,7 +340,7 @@ final class StreamMirror {
         // A skip that is left does no harm, and is not worth an epoch.
         StandbyNote note = lostBelow > 0
                 ? new StandbyNote.Lost(lostBelow)
-                : StandbyNote.of(own) instanceof StandbyNote.Skip left ? left : new StandbyNote.None();
+                : copy.note() instanceof StandbyNote.Skip || isInGap(state) ? copy.note() : new StandbyNote.None();
         return note.on(recovery).equals(own) ? completedFuture(true) : copy.remember(standby(), note.on(recovery));
     }
 
@@ -351,14 +378,13 @@ final class StreamMirror {
 
     /** The source's first position, or 0 if that would empty the standby's stream while the source's has events. It then comes with those. */
     private long truncationFor(Response.Surveyed state) {
-        long first = state.record().retention().firstPosition();
-        boolean isEmpty = state.firstPosition() == state.nextPosition();
-        boolean isDue = first < copy.end() || (first == copy.end() && isEmpty);
-        return isDue && divergence.lostBelow(state) == 0 ? first : 0;
+        long first = divergence.deletedBelow(state);
+        boolean isDue = first < copy.end() || (first == copy.end() && !hasEvents(state));
+        return isDue ? first : 0;
     }
 
     private CompletableFuture<Boolean> finish(Response.Surveyed state) {
-        if (copy.end() < goalEnd || (copy.first() < firstKept && divergence.lostBelow(state) == 0)) {
+        if (isFilling() || copy.end() < goalEnd || (copy.first() < firstKept && divergence.lostBelow(state) == 0)) {
             return completedFuture(false);
         }
         return switch (state.record().recovery().modeAt(state.nextPosition())) {

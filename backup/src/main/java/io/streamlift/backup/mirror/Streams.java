@@ -60,12 +60,12 @@ final class Streams {
 
     /** For news of the feed. */
     CompletableFuture<Outcome> follow(StreamName stream, Goal goal) {
-        return inTurn(stream, goal, false);
+        return inTurn(stream, goal, null);
     }
 
-    /** Takes nothing for granted of the standby, and copies all that the source has. */
-    CompletableFuture<Outcome> check(StreamName stream, boolean withMetadata, Pace pace) {
-        return inTurn(stream, Goal.everything(withMetadata, pace), true);
+    /** Looks at the standby anew, and copies all that the source has. The standby's record is known to have reached that epoch. */
+    CompletableFuture<Outcome> check(StreamName stream, int listedEpoch, boolean withMetadata, Pace pace) {
+        return inTurn(stream, Goal.everything(withMetadata, pace), new StandbyStream(stream, listedEpoch));
     }
 
     /** Begins a round of retries, unless the last has yet to begin all of its own. */
@@ -118,7 +118,7 @@ final class Streams {
             StreamName stream = toRetry.remove();
             if (isProblem(stream) && !underWay.containsKey(stream)) {
                 retrying++;
-                var _ = check(stream, true, Pace.NETWORK).thenRun(() -> {
+                var _ = check(stream, 0, true, Pace.NETWORK).thenRun(() -> {
                     retrying--;
                     beginRetries();
                 });
@@ -127,7 +127,7 @@ final class Streams {
         beginningRetries = false;
     }
 
-    private CompletableFuture<Outcome> inTurn(StreamName stream, Goal goal, boolean afresh) {
+    private CompletableFuture<Outcome> inTurn(StreamName stream, Goal goal, @Nullable StandbyStream afresh) {
         CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         CompletableFuture<Outcome> earlier = underWay.put(stream, outcome);
         if (earlier == null) {
@@ -138,9 +138,10 @@ final class Streams {
         return outcome;
     }
 
-    private void run(StreamName stream, Goal asked, boolean afresh, CompletableFuture<Outcome> outcome) {
+    private void run(
+            StreamName stream, Goal asked, @Nullable StandbyStream afresh, CompletableFuture<Outcome> outcome) {
         StandbyStream known = remembered.remove(stream);
-        StandbyStream copy = known == null || afresh ? new StandbyStream(stream) : known;
+        StandbyStream copy = afresh != null ? afresh : known != null ? known : new StandbyStream(stream, 0);
         // Its success ends the problem, so it must do all that the attempt which failed was to do.
         Goal goal = isProblem(stream) ? new Goal(Long.MAX_VALUE, asked.firstKept(), true, asked.pace()) : asked;
         var cursor = diverged.containsKey(stream)

@@ -71,7 +71,8 @@ public final class MirrorCommand {
             // copy. Turn it on when the source is gone for good. See journal/mirror.md.
             @Option(
                             names = "--accept-incomplete",
-                            description = "Promote it though the mirror has not finished copying all streams.")
+                            description =
+                                    "Promote it though the mirror has not finished copying all streams, or was in the middle of a large gap in one.")
                     boolean acceptsIncomplete,
             @Mixin Target target,
             @Mixin Output output) {
@@ -99,7 +100,9 @@ public final class MirrorCommand {
         return "Promoted. " + opened(counts) + " " + view.lags("was")
                 + "\nPositions beyond each stream's end will be used again. Move each subscriber that stores a bare position"
                 + " back to that end, or to 0 if its stream is missing, and then run `streamlift stream confirm-reset --all`."
-                + " Until then a tail that resumes from a later position is told \"lost\".";
+                + " Until then a tail that resumes from a later position is told \"lost\"."
+                + "\nA group of the feed that the source made after the mirror's last report is not known here. Start its first worker"
+                + " from the start of the feed, or it misses what came before.";
     }
 
     private static String opened(Progress.Counts counts) {

@@ -10,6 +10,7 @@ import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
+import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.stream.EventBlock;
 import java.util.function.Consumer;
 
@@ -37,6 +38,10 @@ final class PageReader {
         long committed = replica.log().committed().position();
         if (committed == 0) {
             call.fail(ErrorCode.NO_SUCH_STREAM, "the stream " + read.stream() + " has no events");
+            return;
+        }
+        if (StandbyNote.isInGap(replica.record().recovery(), firstKept, committed)) {
+            call.fail(ErrorCode.REFUSED, StandbyNote.IN_GAP);
             return;
         }
         long start = read.from() == Request.END ? committed : Math.min(read.from(), committed);

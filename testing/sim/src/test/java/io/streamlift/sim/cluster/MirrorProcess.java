@@ -59,7 +59,11 @@ final class MirrorProcess {
     /** Says whether it has opened every stream. */
     CompletableFuture<Boolean> promote(boolean acceptsIncomplete) {
         var promotion = new Promotion(
-                linkOf(toStandby), TIMEOUT_MILLIS, new SplittableRandom(dice.anyLong()), clusters::wallMillis);
+                linkOf(toStandby),
+                TIMEOUT_MILLIS,
+                acceptsIncomplete,
+                new SplittableRandom(dice.anyLong()),
+                clusters::wallMillis);
         List<StreamName> failed = new ArrayList<>();
         var listener = new Promotion.Listener() {
             @Override
@@ -70,7 +74,7 @@ final class MirrorProcess {
                 failed.add(stream);
             }
         };
-        return begin().thenCompose(_ -> promotion.begin(acceptsIncomplete))
+        return begin().thenCompose(_ -> promotion.begin())
                 .thenCompose(last -> promotion.openStreams(last.prefix(), listener))
                 .thenCompose(_ -> failed.isEmpty()
                         ? promotion.finish().thenApply(_ -> true)

@@ -1,0 +1,11 @@
+# A standby kept truncated events that its source had lost before
+
+**Found by** an outside test of the operator's tools, by a model, whose script for it was read and then played in the simulator.
+
+**How it showed.** A recovery at the source gave up a stream's first events, which the standby kept. The application then truncated the source before one of those, and the standby went on showing them all.
+
+**Cause.** While a loss was noted, the mirror copied no first position at all. That rule dates from when a record had one position for both truncations and losses.
+
+**Fix.** It copies the position that was ordered, if that lies below the loss (`Divergence.deletedBelow`). One that equals it may be the work of a recovery below cluster version 5, and still waits for the next event to go.
+
+**Test.** `StandbyNotesTest.eventsThatTheSourceHasLostGoOnceItTruncatesThem`.

@@ -1,0 +1,149 @@
+package io.streamlift.sim.cluster;
+
+import static io.streamlift.sim.cluster.TwoClusters.retain;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.streamlift.client.core.RetentionChange;
+import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.stream.StoredEvent;
+import io.streamlift.protocol.stream.StreamName;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a mirror notes in a standby's record guards the stream when that mirror is dead or late. */
+class StandbyNotesTest {
+    private final TwoClusters clusters = new TwoClusters(1, ofHours(1));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStreamInTheMiddleOfALargeGapNeverPassesForEmpty(boolean mirrorGoesOn) {
+        MirroredStream stream = new MirroredStream(clusters, "gap", clusters.world.forkDice());
+        stream.append(1, 1);
+        MirrorProcess mirror = follow();
+        mirror.pause();
+        for (int count : List.of(60_000, 60_000, 1)) {
+            stream.append(count, 1);
+            clusters.source.runUntil(stream::isIdle);
+        }
+        stream.truncate(120_001);
+        clusters.source.runUntil(stream::isIdle);
+        SimStream copy = clusters.standby.stream(stream.name);
+
+        mirror.resume();
+        clusters.standby.runUntil(() -> copy.record().retention().firstPosition() > 0);
+        mirror.kill();
+        clusters.world.runFor(ofSeconds(1));
+
+        Response read = clusters.standby.await(
+                TwoClusters.call(clusters.standby, (core, to) -> core.read(stream.name, 0, 1, false, 1, 2_000, to)));
+        assertThat(TwoClusters.is(ErrorCode.REFUSED, read)).as("%s", read).isTrue();
+        if (mirrorGoesOn) {
+            follow();
+            assertThat(promote(false)).isTrue();
+            assertThat(shown(stream.name)).map(StoredEvent::position).containsExactly(120_001L);
+        } else {
+            assertThat(promote(false)).isFalse();
+            assertThat(copy.record().recovery().isStandby()).isTrue();
+            assertThat(promote(true)).isTrue();
+            assertThat(shown(stream.name)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventsThatTheSourceHasLostOutlastARecoveryOnTheStandby(boolean mirrorHasSeenTheLoss) {
+        SimStream stream = clusters.source.createStreamOn("d");
+        stream.appendAndAwaitAck("first", "second", "third");
+        MirrorProcess mirror = follow();
+        if (!mirrorHasSeenTheLoss) {
+            mirror.kill();
+        }
+        loseAllThree(stream);
+        mirror.kill();
+        SimStream copy = clusters.standby.stream(stream.name());
+        SimNode holder = clusters.standby.node(copy.quorum().getFirst());
+        holder.restore(holder.backUp());
+        holder.crash();
+        holder.retire();
+        clusters.standby.heal();
+        clusters.world.runFor(ofSeconds(10));
+        String heir = holder.name().equals("x") ? "y" : "x";
+        copy.salvageOnto(heir, requireNonNull(holder.oldDisks().getLast().copyOf(copy, 1 << 10)));
+        assertThat(shown(stream.name())).hasSize(3);
+
+        follow();
+
+        assertThat(shown(stream.name())).hasSize(3);
+        assertThat(clusters.report().count(true)).isOne();
+    }
+
+    @Test
+    void eventsThatTheSourceHasLostGoOnceItTruncatesThem() {
+        SimStream stream = clusters.source.createStreamOn("d");
+        stream.appendAndAwaitAck("first", "second", "third");
+        follow();
+        loseAllThree(stream);
+
+        retain(clusters.source, stream.name(), new RetentionChange(2, null, false));
+        clusters.awaitCaughtUp();
+
+        assertThat(shown(stream.name())).map(StoredEvent::position).containsExactly(2L);
+    }
+
+    @Test
+    void anAgeLimitThatArrivesAfterTheSourceHasLiftedItTakesNoEvent() {
+        SimStream stream = clusters.source.stream("late");
+        stream.appendAndAwaitAck("first");
+        MirrorProcess first = follow();
+        List<Runnable> held = first.holdChangesOfRetention();
+        limitAge(stream, 30_000);
+        clusters.standby.runUntil(() -> !held.isEmpty());
+        first.pause();
+        limitAge(stream, 0);
+        MirrorProcess spare = follow();
+        clusters.world.runFor(ofSeconds(40));
+        spare.kill();
+
+        first.resume();
+        held.forEach(Runnable::run);
+        clusters.world.runFor(ofSeconds(5));
+
+        assertThat(shown(stream.name())).hasSize(1);
+    }
+
+    private void loseAllThree(SimStream stream) {
+        SimNode owner = clusters.source.node("d");
+        owner.crash();
+        owner.retire();
+        clusters.world.runFor(ofSeconds(10));
+        stream.recoverOn("a", 3);
+        clusters.world.runFor(ofSeconds(15));
+    }
+
+    private void limitAge(SimStream stream, long millis) {
+        retain(clusters.source, stream.name(), new RetentionChange(0, new RetentionChange.Limits(millis, 0), false));
+    }
+
+    private MirrorProcess follow() {
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        clusters.awaitCaughtUp();
+        return mirror;
+    }
+
+    private boolean promote(boolean acceptsIncomplete) {
+        return clusters.standby.await(clusters.newProcess().promote(acceptsIncomplete));
+    }
+
+    private List<StoredEvent> shown(StreamName stream) {
+        return clusters.standby
+                .await(TwoClusters.read(clusters.standby, stream))
+                .orElseThrow();
+    }
+}
