@@ -66,7 +66,9 @@ public final class Backup {
         try (GenerationWriter writer =
                 directory.begin(part, new Source(await(client.view()).cluster(), prefix), full)) {
             long clusterMillis = clusterMillis(client);
-            writer.setClocks(BackupClocks.of(System.currentTimeMillis(), clusterMillis));
+            BackupClocks clocks = BackupClocks.of(System.currentTimeMillis(), clusterMillis);
+            clocks.warning().ifPresent(progress::note);
+            writer.setClocks(clocks);
             LongSupplier timeOfDay = laterOf(System::currentTimeMillis, clusterMillis);
             EarlierStreams earlier = writer.earlierStreams();
             AtomicInteger segments = new AtomicInteger();

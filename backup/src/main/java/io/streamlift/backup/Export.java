@@ -1,5 +1,6 @@
 package io.streamlift.backup;
 
+import io.streamlift.backup.format.BackupClocks;
 import io.streamlift.backup.format.Birth;
 import io.streamlift.backup.run.Pacer;
 import io.streamlift.backup.run.Progress;
@@ -8,16 +9,17 @@ import io.streamlift.client.StreamliftClient;
 import io.streamlift.client.StreamliftException;
 import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.cluster.StandbyNote;
 import io.streamlift.protocol.cluster.StreamMode;
 import io.streamlift.protocol.stream.ImportedBirths;
 import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands over the events of streams, in name order. A stream counts as done only if it was read to its end with no gap, in one history.
@@ -58,10 +60,12 @@ public final class Export {
     }
 
     public static void run(StreamliftClient client, String prefix, Pacer pacer, Progress progress, Taker taker) {
+        long clusterMillis = Backup.clusterMillis(client);
+        BackupClocks.of(System.currentTimeMillis(), clusterMillis).warning().ifPresent(progress::note);
         new Export(
                         name -> new PacedStream(client.waitingForRoom(), StreamName.of(name), pacer),
                         progress,
-                        Backup.laterOf(System::currentTimeMillis, Backup.clusterMillis(client)),
+                        Backup.laterOf(System::currentTimeMillis, clusterMillis),
                         taker)
                 .run(client.blocking()
                         .list(prefix)
@@ -97,19 +101,19 @@ public final class Export {
 
     private void write(Opened opened, int attempt) {
         PageCursor cursor = opened.cursor;
-        long written = -1;
-        long latestMillis = 0;
+        Lines lines = new Lines(opened);
         try {
-            for (var page = opened.first.or(cursor::next);
-                    page.isPresent() && (written < 0 || page.get().firstPosition() == written);
-                    page = cursor.next()) {
-                latestMillis = handOver(opened, page.get(), latestMillis);
-                progress.copied(page.get().events());
-                written = cursor.position();
+            var page = opened.first.or(cursor::next);
+            while (page.isPresent() && lines.handOver(page.get())) {
+                page = cursor.next();
             }
-            if (written < 0 && !cursor.isAtEnd() && attempt < MAX_ATTEMPTS) {
+            long written = lines.end;
+            boolean isAtEnd = lines.hasMetLaterErasure
+                    ? written >= opened.state.nextPosition()
+                    : cursor.isAtEnd() && (written < 0 || written == cursor.position());
+            if (written < 0 && !isAtEnd && attempt < MAX_ATTEMPTS) {
                 open(opened.name).ifPresent(again -> write(again, attempt + 1));
-            } else if (!cursor.isAtEnd() || (written >= 0 && written != cursor.position())) {
+            } else if (!isAtEnd) {
                 progress.streamFailed(
                         opened.name,
                         "its events from position " + Math.max(written, opened.state.firstPosition())
@@ -124,7 +128,7 @@ public final class Export {
                 progress.streamEnded(opened.name, shortfallOf(opened.state));
             }
         } catch (StreamliftException e) {
-            fail(opened.name, e, written >= 0);
+            fail(opened.name, e, lines.end >= 0);
         }
     }
 
@@ -132,21 +136,56 @@ public final class Export {
     private static String shortfallOf(Response.Surveyed state) {
         return switch (state.record().recovery().modeAt(state.nextPosition())) {
             case StreamMode.Restoring restoring -> restoring.describeAt(state.nextPosition());
-            case StreamMode.Open _, StreamMode.AwaitingReset _, StreamMode.Standby _ -> "";
+            case StreamMode.Standby _ ->
+                StandbyNote.isInGap(state.record().recovery(), state.firstPosition(), state.nextPosition())
+                        ? StandbyNote.IN_GAP
+                        : "";
+            case StreamMode.Open _, StreamMode.AwaitingReset _ -> "";
         };
     }
 
-    /** Is given the latest time in the stream before the page, and returns that after it. */
-    private long handOver(Opened opened, Response.Page page, long latestMillis) {
-        ImportedBirths measured = opened.births.next(page.firstPosition(), page.events());
-        List<StoredEvent> events = page.events().toEvents(page.firstPosition());
-        long latest = latestMillis;
-        for (int i = 0; i < events.size(); i++) {
-            latest = Math.max(latest, events.get(i).timeMillis());
-            long birth = measured.isEmpty() ? latest : measured.millis().get(i);
-            taker.accept(opened.name, events.get(i), Math.abs(birth - latest) > Birth.TOLERANCE_MILLIS ? birth : 0);
+    /** What has been handed over of one stream. */
+    private final class Lines {
+        private final Opened opened;
+        private @Nullable ImportedErasures erasures;
+        private long latestMillis;
+
+        /** The position after the last, or -1. */
+        long end = -1;
+
+        /** An export that a limit has overtaken reads on. It ends before the erasure of an event that it has handed over whole. */
+        boolean hasMetLaterErasure;
+
+        Lines(Opened opened) {
+            this.opened = opened;
         }
-        return latest;
+
+        /** Says whether more may follow, which it may not after a gap. */
+        boolean handOver(Response.Page page) {
+            if (end >= 0 && page.firstPosition() != end) {
+                return false;
+            }
+            erasures = erasures == null ? new ImportedErasures(page.firstPosition()) : erasures;
+            ImportedBirths measured = opened.births.next(page.firstPosition(), page.events());
+            int count = 0;
+            for (StoredEvent event : page.events().toEvents(page.firstPosition())) {
+                hasMetLaterErasure = erasures.wholeLineErasedBy(event).isPresent();
+                if (hasMetLaterErasure) {
+                    break;
+                }
+                if (event.kind() != StoredEvent.Kind.ORDINARY) {
+                    erasures.add(event.position(), event);
+                }
+                latestMillis = Math.max(latestMillis, event.timeMillis());
+                long birth =
+                        measured.isEmpty() ? latestMillis : measured.millis().get(count);
+                taker.accept(opened.name, event, Math.abs(birth - latestMillis) > Birth.TOLERANCE_MILLIS ? birth : 0);
+                count++;
+            }
+            progress.copied(page.events().slice(0, count));
+            end = page.firstPosition() + count;
+            return !hasMetLaterErasure;
+        }
     }
 
     /** A stream that has been deleted for good since it was listed has nothing to export. */

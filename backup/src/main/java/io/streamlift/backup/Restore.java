@@ -139,10 +139,8 @@ public final class Restore {
             await(client.admin()
                     .send(new AdminRequest.NoteRestore(options.prefix, options.newPrefix), RegistryReply.Done.class));
         }
-        long clockErrorMillis = generation
-                .soundManifest()
-                .map(manifest -> manifest.clocks().errorSeenAt(clocks.laterMillis()))
-                .orElse(0L);
+        long clockErrorMillis =
+                generation.soundManifest().map(this::clockErrorOf).orElse(0L);
         // First, since an application may fill such a stream while the others are restored.
         Predicate<StreamName> isUnsaved = generation.listsInTurn().negate();
         cutEmptyStreams(generation.part(), listed -> isUnsaved.test(listed.stream()));
@@ -168,6 +166,15 @@ public final class Restore {
             endSalvage();
         }
         awaitEndOfRetries();
+    }
+
+    /** A salvage's other clock is that of nodes which had stopped, so its lag shows nothing. */
+    private long clockErrorOf(Manifest manifest) {
+        long errorMillis = manifest.clocks().errorSeenAt(clocks.laterMillis());
+        if (errorMillis == 0 && !manifest.salvaged()) {
+            manifest.clocks().warning().ifPresent(progress::note);
+        }
+        return errorMillis;
     }
 
     /** If a stream has failed, it may not exist yet, so the mark stays. What applications have created meanwhile awaits a reset. */

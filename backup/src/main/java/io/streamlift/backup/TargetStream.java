@@ -99,14 +99,6 @@ final class TargetStream {
         }
     }
 
-    /** Throws {@link BackupException} if the stream has events from before the file, onto which that may have been renumbered. */
-    void requireNothingShownBelow(long position) {
-        if (hiddenBelow < Math.min(position, end)) {
-            throw new BackupException(
-                    "it has events from before the file, and an erasure names a line that is not marked as erased; if you have renumbered the lines, change that erasure's list too, and otherwise import them under another name");
-        }
-    }
-
     /** Compares the events, and stores those that the stream lacks. */
     void put(long position, EventBlock events, ImportedBirths births) {
         int present = compare(position, events, births);

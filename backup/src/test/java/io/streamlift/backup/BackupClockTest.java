@@ -24,6 +24,16 @@ class BackupClockTest {
         assertThat(Birth.millisOf(births, 0, 100_000)).isEqualTo(900_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100000, 900000, true", "900000, 100000, true", "100000, 110000, false"})
+    void clocksThatDifferAreNamed(long ownMillis, long registryMillis, boolean differ) {
+        assertThat(BackupClocks.of(ownMillis, registryMillis)
+                        .warning()
+                        .filter(text -> text.contains("800 s apart"))
+                        .isPresent())
+                .isEqualTo(differ);
+    }
+
     /** An event is stamped at the true time of 100,000, and saved 25 s later by a clock that shows 925,000. */
     @ParameterizedTest
     @CsvSource({"150000, 100000", "950000, 900000"})

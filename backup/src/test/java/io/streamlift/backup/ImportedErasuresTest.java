@@ -12,9 +12,7 @@ import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ImportedErasuresTest {
     @Test
     void anExportThatIsOvertakenAmidErasuresIsTaken() {
-        int withWholeTarget = 0;
+        int withErasure = 0;
         for (int seed = 0; seed < 200; seed++) {
             List<StoredEvent> lines = exportAmidErasures(new Random(seed));
             ImportedErasures erasures = new ImportedErasures(lines.getFirst().position());
@@ -34,14 +32,19 @@ class ImportedErasuresTest {
                             .forEach(line -> erasures.add(line.position(), line)))
                     .as("seed %d", seed)
                     .doesNotThrowAnyException();
-            Set<Long> named =
-                    lines.stream().flatMap(line -> line.erases().stream()).collect(Collectors.toSet());
-            withWholeTarget +=
-                    lines.stream().anyMatch(line -> !line.erased() && named.contains(line.position())) ? 1 : 0;
+            assertThat(lines.getLast().position()).as("seed %d", seed).isGreaterThanOrEqualTo(39);
+            withErasure += lines.stream().anyMatch(line -> !line.erases().isEmpty()) ? 1 : 0;
         }
-        assertThat(withWholeTarget)
-                .as("exports with an erasure of a whole line")
-                .isGreaterThan(20);
+        assertThat(withErasure).as("exports with an erasure").isGreaterThan(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void aFileWhoseErasedLineHasBeenRemovedIsRefused(long first) {
+        var erasure = new StoredEvent(first + 2, 1, Erasure.of(UUID.randomUUID(), first + 1), StoredEvent.Kind.ERASURE);
+
+        assertThatThrownBy(() -> new ImportedErasures(first).add(first + 2, erasure))
+                .hasMessageContaining("change its list");
     }
 
     @ParameterizedTest
@@ -65,7 +68,9 @@ class ImportedErasuresTest {
         IntStream.rangeClosed(2, 20)
                 .forEach(read -> stream.beforeRead.put(read, () -> stream.erase(random.nextInt(50))));
         List<StoredEvent> lines = new ArrayList<>();
-        new Export(_ -> stream, new Progress(_ -> {}), () -> 1, (_, event, _) -> lines.add(event)).run(Stream.of("s"));
+        Progress progress = new Progress(_ -> {});
+        new Export(_ -> stream, progress, () -> 1, (_, event, _) -> lines.add(event)).run(Stream.of("s"));
+        assertThat(progress.counts().failed()).isZero();
         return lines;
     }
 }

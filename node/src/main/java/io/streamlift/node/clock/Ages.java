@@ -58,6 +58,12 @@ public final class Ages {
         return isSlow ? Math.clamp(registryMillis, earlier, Math.max(senderMillis, ownMillis)) : earlier;
     }
 
+    /** Whether both the registry and the later of those two clocks are well ahead of the time of day that an import would go by. */
+    public static boolean isOutvoted(long presentMillis, long senderMillis, long ownMillis, long registryMillis) {
+        return Math.min(registryMillis, Math.max(senderMillis, ownMillis)) - presentMillis
+                > Limits.MAX_CLOCK_SKEW_MILLIS;
+    }
+
     /** How old the events are at least, when the clock of their births has that reading. */
     public static Births of(List<Run> runs, Births births, ClockHistory history, long nowMillis) {
         Births ages = Births.NONE;

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -280,6 +281,28 @@ class ImportTest {
                                 STREAM, FIRST, events, senderMillis, ImportedBirths.NONE, TIMEOUT_MILLIS, to)))
                 .isInstanceOf(Response.Appended.class);
 
+        assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anImportIsRefusedIfASlowClockWouldMakeOlderEventsYounger(boolean isTheLeaders) {
+        var cluster = SimulatedCluster.of(1, "a");
+        long now = timeOfDay(cluster);
+        create(cluster, 1, 24 * HOUR);
+        cluster.node("a").skewClock(Duration.ofHours(isTheLeaders ? -1 : 0));
+        EventBlock events = EventBlock.concat(List.of(event(1, now - 24 * HOUR - HOUR / 2), event(2, now - 2 * HOUR)));
+        LongFunction<Response> send = senderMillis -> cluster.client()
+                .callUnchecked((core, to) ->
+                        core.append(STREAM, FIRST, events, senderMillis, ImportedBirths.NONE, TIMEOUT_MILLIS, to));
+
+        assertThat(send.apply(isTheLeaders ? now : now - HOUR))
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        refusal -> assertThat(refusal.message()).contains("clock"));
+
+        cluster.node("a").skewClock(Duration.ZERO);
+        assertThat(send.apply(now)).isInstanceOf(Response.Appended.class);
         assertThat(read(cluster, STREAM).firstPosition()).isEqualTo(FIRST + 1);
     }
 
