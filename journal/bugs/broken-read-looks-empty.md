@@ -14,8 +14,8 @@ A proxy that resets the call with NO_ERROR or CANCEL does the same, and after so
 | Put a failing `grpc-status` in the headers, and OK in the trailers | Not built. tonic returns a failure in the headers at once. |
 | **Answer with another HTTP status** | tonic goes by the trailers if they come, and otherwise takes every status but 200 for an error. |
 
-**Fix.** A read of that client is answered with status 202. The gRPC specification asks for 200, and other clients insist on it, so only a request with neither `user-agent` nor `grpc-accept-encoding` gets 202. The Rust client sends neither. None of the 48 reads then ended without an error.
+**Fix.** A read of that client is answered with status 202. The gRPC specification asks for 200, and other clients insist on it, so only a request that looks like the Rust client's gets 202 (`RustClient`). It has neither `user-agent` nor `grpc-accept-encoding`, and it has the header `requires-leader` or that client's HTTP/2 window of 2 MiB. The first form asked only for the two absences, which a hand-written caller has too. None of the 48 reads then ended without an error.
 
-**Cost.** It departs from the specification, for one client. Behind a proxy that adds either header, that client has the fault again. A proxy that removes both from another client's requests would make its reads fail.
+**Cost.** It departs from the specification, for one client. Behind a proxy that adds either header, that client has the fault again, and so it has behind any proxy of HTTP/2 if it prefers followers. A proxy that removes both from another client's requests would make its reads fail.
 
 **Test.** `KurrentTest.aReadThatBreaksOffFails`. All four of its cases fail without the fix.

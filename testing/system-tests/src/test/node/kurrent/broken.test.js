@@ -1,5 +1,7 @@
 // A read whose answer breaks off must fail. It must not pass for that of an empty or a shorter stream.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import http2 from "node:http2";
 import net from "node:net";
 import { after, test } from "node:test";
 import { connect, nodes, numbered, range, read } from "./cluster.js";
@@ -63,9 +65,9 @@ const HARMS = {
     caller.write(Buffer.concat([headers, frame(DATA, stream, firstMessage(data)), reset(stream, CANCEL)])),
 };
 
-async function readThrough(harm) {
+async function readThrough(harm, role) {
   const proxy = await startProxy();
-  const client = connect([{ grpc: `127.0.0.1:${proxy.address().port}` }]);
+  const client = connect([{ grpc: `127.0.0.1:${proxy.address().port}` }], `&nodePreference=${role}`);
   try {
     assert.equal((await read(client, "broken")).length, EVENTS);
     proxy.harm = harm;
@@ -78,5 +80,18 @@ async function readThrough(harm) {
 
 // Some of these fool the client only if it sees the break together with the headers, which is a race.
 for (const [what, harm] of Object.entries(HARMS)) {
-  test(`a read fails if ${what}`, () => Promise.all(range(0, 16).map(() => readThrough(harm))));
+  test(`a read fails if ${what}`, () => Promise.all(range(0, 16).map((n) => readThrough(harm, n % 2 ? "leader" : "follower"))));
 }
+
+test("a caller that only lacks a user agent is answered with 200", async () => {
+  const session = http2.connect(`http://${nodes[0].grpc}`);
+  const call = session.request({ ":method": "POST", ":path": "/event_store.client.streams.Streams/Read", "content-type": "application/grpc" });
+  const field = (number, ...bytes) => [(number << 3) | 2, bytes.length, ...bytes];
+  const oneEvent = field(1, ...field(1, ...field(1, ...field(3, ...Buffer.from("broken"))), ...field(3)), 5 << 3, 1);
+  call.end(Buffer.of(0, 0, 0, 0, oneEvent.length, ...oneEvent));
+
+  const [headers] = await once(call, "response");
+  session.destroy();
+
+  assert.deepEqual([headers[":status"], headers["grpc-status"]], [200, undefined]);
+});

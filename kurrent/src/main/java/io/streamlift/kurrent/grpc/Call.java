@@ -70,7 +70,7 @@ public final class Call {
         path = headers.get(":path", "").toString();
         timeout = headers.get("grpc-timeout", "").toString();
         authorization = headers.get("authorization", "").toString();
-        isFromRustClient = Headers.isFromRustClient(headers);
+        isFromRustClient = RustClient.sent(headers, stream.parent());
         this.shares = shares;
         outbox = new Outbox(stream, this::progressed);
         watch = InputWatch.of(stream.parent());
@@ -180,7 +180,7 @@ public final class Call {
         if (!opened) {
             opened = true;
             var _ = stream.write(new DefaultHttp2HeadersFrame(
-                    needsTrailers ? Headers.openingThatNeedsTrailers() : Headers.opening()));
+                    needsTrailers ? RustClient.openingThatNeedsTrailers() : Headers.opening()));
         }
         if (bytes > 0 && !hold(bytes)) {
             return;

@@ -25,22 +25,6 @@ final class Headers {
         return new DefaultHttp2Headers().status("200").set("content-type", CONTENT_TYPE);
     }
 
-    /**
-     * Whether the request is from the Rust client, through which the Node.js client reads. The other clients send a user agent, and
-     * most send their encodings too.
-     */
-    static boolean isFromRustClient(Http2Headers request) {
-        return !request.contains("user-agent") && !request.contains("grpc-accept-encoding");
-    }
-
-    /**
-     * The Rust client takes an answer that breaks off without trailers for a whole one if its status is 200, and for an error under any
-     * other. If trailers come, it goes by them alone. Other clients accept only 200. See journal/bugs/broken-read-looks-empty.md.
-     */
-    static Http2Headers openingThatNeedsTrailers() {
-        return opening().status("202");
-    }
-
     /** A call that has sent nothing opens and closes with the one frame. */
     static Http2Headers closing(boolean opened, @Nullable CallException failure) {
         Http2Headers headers = opened ? new DefaultHttp2Headers() : opening();
