@@ -9,11 +9,26 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a node does at its start, so that its first clients need not wait for the JVM. */
 class ColdStartTest {
     private static final Path JCMD = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    private static final String COLD_APIS = "streamlift.coldApis";
+
+    private final String usualSetting = System.getProperty(COLD_APIS, "false");
+
+    @BeforeEach
+    void startNodesAsUsersDo() {
+        System.clearProperty(COLD_APIS);
+    }
+
+    @AfterEach
+    void startNodesAsTestsDo() {
+        System.setProperty(COLD_APIS, usualSetting);
+    }
 
     @Test
     void aNodeLoadsTheCodeOfHttpAndGrpcWithNoClient() throws Exception {

@@ -151,8 +151,8 @@ final class Launcher {
                     "-XX:-ZProactive",
                     "-XX:ZUncommitDelay=20"));
         }
-        if (options.loops() != 0) {
-            flags.add("-Dstreamlift.coldApis=true"); // It is sized by a test.
+        if (Boolean.getBoolean("streamlift.coldApis")) {
+            flags.add("-Dstreamlift.coldApis=true"); // Only the tests' JVMs have it.
         }
         flags.addAll(overrides);
         return flags;
