@@ -161,6 +161,10 @@ public final class Quota {
         return bytes.isLimited();
     }
 
+    long bytesPerSecond() {
+        return bytes.perSecond;
+    }
+
     long nowNanos() {
         return nanoTime.getAsLong();
     }

@@ -1,5 +1,6 @@
 package io.streamlift.gateway.access;
 
+import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StoredEvent;
 import java.util.ArrayDeque;
@@ -31,6 +32,8 @@ public final class Turns {
     /** The latest page counts for this part of the estimates. */
     private static final int PAGES_REMEMBERED = 8;
 
+    private static final long FIRST_EVENT_BYTES = 1 << 10;
+
     private final Quota quota;
     private final Turn free = new Turn(0, 0);
     private final CompletableFuture<Turn> atOnce = CompletableFuture.completedFuture(free);
@@ -41,7 +44,7 @@ public final class Turns {
 
     // Estimates, so a lost update does no harm. A token's first reads are taken to be large.
     private volatile long pageBytes = 4L * LARGE_BYTES;
-    private volatile long eventBytes = 1 << 10;
+    private volatile long eventBytes = FIRST_EVENT_BYTES;
 
     private long runningBytes;
     private boolean used;
@@ -89,7 +92,19 @@ public final class Turns {
 
     /** The same, for a read whose request carried so many bytes. */
     public CompletableFuture<Turn> takeForRead(int limit, long carriedBytes, long dueNanos, Executor thread) {
-        return take(Math.min(pageBytes, limit * eventBytes), carriedBytes, dueNanos, thread);
+        long likelyBytes = Math.min(pageBytes, limit * eventBytes);
+        return take(Math.max(likelyBytes, roomForTheLimit(limit)), carriedBytes, dueNanos, thread);
+    }
+
+    /**
+     * Pages are charged afterwards, and earlier ones say little of the next. So under a limit of bytes a read takes so much room that
+     * those which run together come to about a second's allowance if all their pages are full.
+     */
+    private long roomForTheLimit(int events) {
+        long fullBytes = Math.min(Limits.PAGE_BYTES, events * Math.max(eventBytes, FIRST_EVENT_BYTES));
+        return quota.limitsBytes() && fullBytes >= LARGE_BYTES
+                ? (long) (fullBytes * Math.min(1, roomBytes / (double) quota.bytesPerSecond()))
+                : 0;
     }
 
     /** The same, for a body that has been admitted. That is paid for, so it waits only for room, and for no debt. */

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -149,6 +150,21 @@ class QuotaTest {
         reader.turns().close();
         run(1);
         assertThat(revoked).isCompletedExceptionally();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000,1", "1000000000,24"})
+    void afterSmallPagesOnlyAsManyLongReadsRunAtOnceAsTheLimitOfBytesAllows(int rate, int atOnce) {
+        Quota reader = token(new TokenLimits(0, rate, 1));
+        IntStream.range(0, 100).forEach(_ -> reader.turns().pageSent(1, 20));
+        run(100);
+
+        var reads = IntStream.range(0, 24)
+                .mapToObj(_ -> reader.turns().takeForRead(1_000, (millis + 1_000) * MILLI, tasks::add))
+                .toList();
+
+        assertThat(reads).filteredOn(CompletableFuture::isDone).hasSize(atOnce);
+        assertThat(reader.turns().takeForRead(1, millis * MILLI, tasks::add)).isCompleted();
     }
 
     @Test
