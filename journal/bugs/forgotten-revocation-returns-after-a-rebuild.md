@@ -7,12 +7,12 @@
 **Cause.** A full table forgets its oldest revoked token at the next creation, and a node's file mirrored the table. The nodes of a plain cluster saved nothing, since they never fetched the table.
 
 **Fix.** A node keeps forgotten revocations, and the valid tokens too (`RememberedTokens`). It reads the file at its start. A token that vanishes from a full table before its expiry counts as revoked, so the node need not have seen the table in between. Plain nodes fetch the table too.
-The file holds at most 1,000 tokens, so that a salvage's revocations leave room for the valid ones, and a restore now brings those back first.
+The file holds 1,000 tokens, or more if that would leave fewer than 100 revocations, so that a salvage's revocations leave room for the valid ones, and a restore now brings those back first.
 
 **Not chosen.** Saving only the valid ids and the newest id has no bound to reach. But a salvage hands revocations to the new registry as whole tokens, and an absent id has no digest.
 
 **Cost.** A node's directory now holds the hashes of valid tokens, as a backup does.
 
-**What remains.** A revocation is forgotten after about 1,000 later ones, less the number of valid tokens.
+**What remains.** A revocation is forgotten after about 1,000 later ones, less the number of valid tokens, or after 100.
 
 **Test.** `RevokedTokensFileTest`.

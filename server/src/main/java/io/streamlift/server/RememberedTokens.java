@@ -1,22 +1,25 @@
 package io.streamlift.server;
 
 import io.streamlift.protocol.access.TokenInfo;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Works out which tokens a node must remember. A full table forgets a revoked token as soon as it needs the room, perhaps before the
  * node has seen the revocation. So the node remembers the valid tokens too, and takes one that vanishes before its expiry for revoked.
  */
 final class RememberedTokens {
+    /** So many revocations are kept however many tokens are valid. */
+    private static final int LEAST_REVOKED = 100;
+
     private RememberedTokens() {}
 
     /**
-     * The revoked tokens, with the latest revocation last, and then the valid ones. They are no more than a table holds, so that a new
+     * The revoked tokens, with the latest revocation last, and then the valid ones. As a rule they are no more than a table holds, so that a new
      * registry has room for all. The earliest revocations give way, since the last export or backup is likeliest to have those.
      *
      * @param before the last result
@@ -39,10 +42,11 @@ final class RememberedTokens {
                 revoked.putFirst(token.id(), token); // As a rule, it has given way before.
             }
         }
-        List<TokenInfo> all = new ArrayList<>(revoked.values());
-        table.stream()
+        List<TokenInfo> valid = table.stream()
                 .filter(token -> !token.revoked() && !token.hasExpiredAt(nowMillis))
-                .forEach(all::add);
-        return List.copyOf(all.subList(Math.max(0, all.size() - TokenInfo.MAX_IN_CLUSTER), all.size()));
+                .toList();
+        int room = Math.max(LEAST_REVOKED, TokenInfo.MAX_IN_CLUSTER - valid.size());
+        return Stream.concat(revoked.values().stream().skip(Math.max(0, revoked.size() - room)), valid.stream())
+                .toList();
     }
 }
