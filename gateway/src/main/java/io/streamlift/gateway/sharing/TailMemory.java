@@ -95,6 +95,9 @@ public final class TailMemory {
     /** When a reader that is not known to be slow last waited for room. */
     private long otherWaitedNanos;
 
+    /** When such a reader last took a large batch. */
+    private long quickBatchNanos;
+
     /** All that has ever been admitted for readers that did not keep up. */
     private long admittedBytes;
 
@@ -114,6 +117,7 @@ public final class TailMemory {
         this.clock = clock;
         this.later = later;
         otherWaitedNanos = clock.getAsLong() - YIELD_NANOS;
+        quickBatchNanos = otherWaitedNanos;
     }
 
     /** A timer that fires late shows that this process stood still. No reader could read then, so the task waits until they have had time. */
@@ -161,12 +165,14 @@ public final class TailMemory {
 
     /**
      * Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. Slow and
-     * untried readers also leave room for a batch of one that is far behind and has been quick so far.
+     * untried readers also leave room for two batches, while one that is far behind is taking its own quickly.
      */
     private long roomNeeded(Holder holder, long bytes) {
-        boolean leavesRoomForQuickOnes = bytes > SMALL_BYTES && (holder.isSlow() || !holder.hasRead);
+        boolean leavesRoomForQuickOnes = bytes > SMALL_BYTES
+                && (holder.isSlow() || !holder.hasRead)
+                && clock.getAsLong() - quickBatchNanos < STALL_NANOS;
         return bytes
-                + Math.min(bytes, capacity / 8) * (leavesRoomForQuickOnes ? 2 : 1)
+                + Math.min(bytes, capacity / 8) * (leavesRoomForQuickOnes ? 3 : 1)
                 + paidByCaller.getOrDefault(holder.caller, 0L) / 4
                 + (holder.keepsUp ? 0 : capacity / 4 * Math.min(bytes, SMALL_BYTES) / SMALL_BYTES);
     }
@@ -416,6 +422,9 @@ public final class TailMemory {
                                 ? PROOF_OF_SPEED_BYTES
                                 : slowForBytes - charge.bytes);
                 batchBegunNanos = progressNanos;
+                if (!isSlow() && !keepsUp && charge.bytes > SMALL_BYTES) {
+                    quickBatchNanos = progressNanos;
+                }
                 if (charges.isEmpty()) {
                     busyNanos = progressNanos - changedNanos;
                     changedNanos = progressNanos;

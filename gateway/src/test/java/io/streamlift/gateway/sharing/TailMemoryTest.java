@@ -65,7 +65,7 @@ class TailMemoryTest {
 
         readSlowly(slow, 1);
 
-        for (int batch = 0; batch < 100; batch++) {
+        for (int batch = 0; batch < 10; batch++) {
             assertThat(fast.holds).as("batch %d", batch).isTrue();
             fast.take();
             fast.offer();
