@@ -82,16 +82,15 @@ public final class Statuses {
         }
         takeAway.run();
         cluster.count(quorums.isEmpty() ? "failovers_of_nothing" : "failovers_when_" + status);
-        for (SimStream stream : notServing(List.copyOf(quorums.keySet()), FAILOVER)) {
-            // Asking about all at once overloads machines that stay slow.
-            if (stream.record().quorum().stream()
-                            .anyMatch(id ->
-                                    id != node.id() && cluster.machineOf(id).slowdown() > 1)
-                    && notServing(List.of(stream), SLOW_FAILOVER).isEmpty()) {
-                continue;
-            }
-            // A wave may since have taken it to nodes that the status did not speak of.
-            if (stream.record().quorum().equals(quorums.get(stream))) {
+        // A wave may since have taken a stream to nodes that the status did not speak of.
+        List<SimStream> late = notServing(List.copyOf(quorums.keySet()), FAILOVER).stream()
+                .filter(stream -> stream.record().quorum().equals(quorums.get(stream)))
+                .toList();
+        for (SimStream stream : late) {
+            boolean hasSlowMember = stream.record().quorum().stream()
+                    .anyMatch(id -> id != node.id() && cluster.machineOf(id).slowdown() > 1);
+            // Asking about all at once overloads machines that stay slow, which are at least 20 times so.
+            if (!hasSlowMember || !notServing(List.of(stream), SLOW_FAILOVER).isEmpty()) {
                 throw new Violation(
                         "P9", "%s waits for %s, though the status was \"%s\"".formatted(stream, node, status));
             }
