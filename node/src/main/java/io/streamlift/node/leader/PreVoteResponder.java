@@ -3,6 +3,7 @@ package io.streamlift.node.leader;
 import io.streamlift.node.log.Ballot;
 import io.streamlift.node.peer.StreamMessage;
 import io.streamlift.node.replica.Replica;
+import io.streamlift.node.replication.Lag;
 import io.streamlift.node.replication.LeaderTerm;
 import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.registry.Fitness;
@@ -35,8 +36,8 @@ public final class PreVoteResponder {
         this.leaders = leaders;
     }
 
-    public void answer(Replica replica, int candidate) {
-        int live = liveLeader(replica, candidate);
+    public void answer(Replica replica, int candidate, long candidateEnd) {
+        int live = liveLeader(replica, candidate, wouldYield(replica, candidate, candidateEnd));
         if (live != NodeList.NOBODY && live != shard.self()) {
             Queue<Denial> same = denials.computeIfAbsent(live, _ -> new ArrayDeque<>());
             if (same.size() < MAX_DENIALS_FOR_A_LEADER) {
@@ -54,14 +55,20 @@ public final class PreVoteResponder {
                 Denial denial = same.remove();
                 Replica replica = missed ? shard.cache.get(denial.stream()) : null;
                 if (replica != null && Leaders.of(replica) == null) {
-                    tell(replica, denial.candidate(), lastLeaderIfLive(replica, denial.candidate()));
+                    tell(replica, denial.candidate(), lastLeaderIfLive(replica, denial.candidate(), false));
                 }
             }
         });
         denials.values().removeIf(Queue::isEmpty);
     }
 
-    private int liveLeader(Replica replica, int candidate) {
+    /** Whether the candidate's election would only end with its giving way to a better voter. */
+    private boolean wouldYield(Replica replica, int candidate, long end) {
+        return Lag.isFar(replica.state(), end)
+                || (end < replica.log().committed().position() && !shard.peers.takesEvents(candidate));
+    }
+
+    private int liveLeader(Replica replica, int candidate, boolean wouldYield) {
         if (shard.load.fitness() == Fitness.SLOW && keepsTheLead(replica)) {
             // Its clients try the other members by the thousand, and a round for each would keep it slow.
             return shard.self();
@@ -72,7 +79,7 @@ public final class PreVoteResponder {
             leader = Leaders.of(replica);
         }
         if (leader == null || !leader.isLeaderOrCandidate()) {
-            return lastLeaderIfLive(replica, candidate);
+            return lastLeaderIfLive(replica, candidate, wouldYield);
         }
         // The candidate has evidently missed something.
         leader.confirm();
@@ -87,15 +94,19 @@ public final class PreVoteResponder {
         return leads && !leaders.handovers.wouldAsSlow(replica.record());
     }
 
-    /** A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it. */
-    private int lastLeaderIfLive(Replica replica, int candidate) {
+    /**
+     * A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it. One that would yield relieves
+     * nobody, and would depose the leader anew for each request.
+     */
+    private int lastLeaderIfLive(Replica replica, int candidate, boolean wouldYield) {
         Ballot promised = replica.state().promised();
         int last = promised.node();
         boolean live = last != shard.self()
                 && last != candidate
                 && replica.record().quorum().contains(last)
                 && shard.peers.isInBoot(last, promised.boot())
-                && !shard.peers.health.shouldRelieve(last, candidate);
+                && (!shard.peers.health.shouldRelieve(last, candidate)
+                        || (wouldYield && !shard.peers.health.isMissed(last)));
         return live ? last : NodeList.NOBODY;
     }
 

@@ -14,6 +14,8 @@ public interface LocalNode {
 
     int boot();
 
+    boolean hasFifthVersion();
+
     long nowMillis();
 
     void count(Stat stat);

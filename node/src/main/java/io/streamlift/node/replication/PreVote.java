@@ -46,9 +46,9 @@ public final class PreVote {
 
     public void ask() {
         askedMillis = local.nowMillis();
-        replica.record().quorum().stream()
-                .filter(this::isWanted)
-                .forEach(node -> local.send(node, replica, new StreamMessage.PreVoteRequest()));
+        var request = new StreamMessage.PreVoteRequest(
+                local.hasFifthVersion() ? replica.log().last().position() : StreamMessage.PreVoteRequest.UNTOLD);
+        replica.record().quorum().stream().filter(this::isWanted).forEach(node -> local.send(node, replica, request));
         decide();
     }
 

@@ -26,6 +26,11 @@ public record ShardNode(ReplicationContext shard) implements FollowerNode {
     }
 
     @Override
+    public boolean hasFifthVersion() {
+        return shard.membership.hasFifthVersion();
+    }
+
+    @Override
     public long nowMillis() {
         return shard.nowMillis();
     }

@@ -52,6 +52,11 @@ final class FakeNode implements FollowerNode {
     }
 
     @Override
+    public boolean hasFifthVersion() {
+        return true;
+    }
+
+    @Override
     public long nowMillis() {
         return nowMillis;
     }
