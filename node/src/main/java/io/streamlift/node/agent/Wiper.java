@@ -8,6 +8,7 @@ import io.streamlift.node.loop.Recurring;
 import io.streamlift.node.loop.Recurring.Attempt;
 import io.streamlift.node.loop.Recurring.Step;
 import io.streamlift.node.peer.PeerMessage;
+import io.streamlift.node.replica.GoneEvents;
 import io.streamlift.node.replica.ShardContext;
 import io.streamlift.node.shard.Shards;
 import io.streamlift.node.stats.Stat;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +91,9 @@ final class Wiper {
 
     private Moment covering;
 
+    /** The most that it can cover, whatever its survey finds. Its proof may have passed over a stream whose first events came later. */
+    private Moment coverable;
+
     /** No earlier than the time of day that storage keeps for the next boot. */
     private long savedMillis;
 
@@ -118,6 +123,7 @@ final class Wiper {
         restUntilMillis = startedMillis + shortRestMillis;
         began = clock.now();
         covering = began;
+        coverable = began;
         savedMillis = storage.wipedBeforeMillis();
         // A directory holds nothing before its first boot.
         covered = home.membership.boot() == 1 ? began.minus(WipeClock.TOLERANCE_MILLIS) : clock.restore(savedMillis);
@@ -182,7 +188,9 @@ final class Wiper {
     }
 
     private void begin() {
+        noteGoneEvents();
         began = clock.now();
+        coverable = began;
         obstacle = null;
         progress = "checking that it has caught up";
         rounds.begin(attempt -> attempt.next(SLACK_MILLIS, afterSealing(this::beginProof)));
@@ -256,7 +264,7 @@ final class Wiper {
 
     private void survey(Attempt attempt, long horizon, BiConsumer<Attempt, Boolean> done) {
         noteGoneEvents();
-        covering = began;
+        covering = coverable;
         attempt.next(
                 0,
                 afterSealing(first -> new WipeSurvey(shards, storage, horizon)
@@ -294,20 +302,26 @@ final class Wiper {
         restUntilMillis = endedMillis + (obstacle == null ? shortRestMillis : withinMillis / 12);
     }
 
-    /** A copy brings the deleted events that its source has yet to free. All that is known of their deletion is that it followed their append. */
+    /** A copy brings the deleted events that its source has yet to free, and the erased ones that it does not know to be so. */
     private void noteGoneEvents() {
-        long ageMillis = IntStream.range(0, shards.count())
-                .mapToLong(index -> shards.get(index).context().replicas.takeAgeOfGoneEvents())
-                .max()
-                .orElseThrow();
-        if (ageMillis >= 0) {
+        long erasedMillis = greatestOf(GoneEvents::takeAgeOfErased);
+        long ageMillis = Math.max(erasedMillis, greatestOf(GoneEvents::takeAgeOfDeleted));
+        if (ageMillis != GoneEvents.NONE) {
             Moment appended = clock.now().minus(Math.max(ageMillis + SLACK_MILLIS, TAKEN_BACK_MILLIS));
             covered = covered == null ? null : covered.orEarlier(appended);
             covering = covering.orEarlier(appended);
+            coverable = erasedMillis == GoneEvents.NONE ? coverable : coverable.orEarlier(appended);
             if (ageMillis + SLACK_MILLIS > TAKEN_BACK_MILLIS) {
                 takeBackSaved(appended.toSave());
             }
         }
+    }
+
+    private long greatestOf(ToLongFunction<GoneEvents> ageMillis) {
+        return IntStream.range(0, shards.count())
+                .mapToLong(index -> ageMillis.applyAsLong(shards.get(index).context().replicas.goneEvents))
+                .max()
+                .orElseThrow();
     }
 
     private void takeBackSaved(long millis) {

@@ -47,6 +47,11 @@ public final class LoggedErasures {
         return masked == run.events() ? run : new Run(run.ballot(), run.firstPosition(), masked);
     }
 
+    /** Whether the piece has content that one of these erases. */
+    public boolean eraseAnyOf(LogSlice slice) {
+        return !all.isEmpty() && slice.runs().stream().anyMatch(run -> mask(run) != run);
+    }
+
     /** With those among events that continue the log. */
     LoggedErasures with(Run run) {
         List<Logged> more = null;

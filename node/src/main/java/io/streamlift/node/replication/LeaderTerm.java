@@ -29,6 +29,9 @@ public final class LeaderTerm implements Commits.Log {
     /** A member that has this much uncommitted is told the commit point, so that it can seal it. */
     private static final int NOTICE_BYTES = 2 << 10;
 
+    /** P11: a wipe begins by waiting for longer than this, so it finds what a leader sends this soon after its ballot was confirmed. */
+    private static final long FRESH_MILLIS = 8_000;
+
     /** Told whenever the commit point, the confirmed round or a member's progress may have risen. */
     public interface Listener {
         void progressed();
@@ -67,6 +70,13 @@ public final class LeaderTerm implements Commits.Log {
 
     private long wantedRound;
     private long confirmedRound;
+
+    /** A time at which no higher ballot had been won; and the round that is to give a later one, or 0, with the time of its beginning. */
+    private long confirmedMillis = Long.MIN_VALUE;
+
+    private long freshRound;
+    private long freshRoundMillis;
+
     private boolean pumpDeferred;
     private boolean syncIsUrgent;
     private boolean over;
@@ -107,6 +117,7 @@ public final class LeaderTerm implements Commits.Log {
     /** Starts the term of a ballot that has just been won, by writing its mark. */
     public static LeaderTerm begin(ReplicationContext shard, Replica replica, Ballot ballot, Listener listener) {
         LeaderTerm term = new LeaderTerm(shard, replica, ballot, listener);
+        term.confirmedMillis = shard.nowMillis();
         term.append(EventBlock.EMPTY);
         return term;
     }
@@ -233,6 +244,18 @@ public final class LeaderTerm implements Commits.Log {
         return confirmedRound >= wanted;
     }
 
+    boolean isFreshlyConfirmed() {
+        return confirmedMillis > shard.nowMillis() - FRESH_MILLIS;
+    }
+
+    /** Begins a round for {@link #isFreshlyConfirmed}, unless one is under way. */
+    void confirmAfresh() {
+        if (freshRound == 0) {
+            freshRound = requestRound();
+            freshRoundMillis = shard.nowMillis();
+        }
+    }
+
     public void acked(Sender sender, StreamMessage.Ack ack) {
         LogSender logSender = heard(sender, ack.ballot(), ack.round(), ack.requiredPeers());
         if (logSender != null) {
@@ -293,6 +316,11 @@ public final class LeaderTerm implements Commits.Log {
                     confirmedRound = candidate;
                 }
                 prove(member);
+            }
+            if (freshRound != 0 && hasConfirmed(freshRound)) {
+                freshRound = 0;
+                confirmedMillis = freshRoundMillis;
+                pumpSoon();
             }
         }
         if (replica.record().factor() > 1

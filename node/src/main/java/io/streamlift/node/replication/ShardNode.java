@@ -128,7 +128,8 @@ public record ShardNode(ReplicationContext shard) implements FollowerNode {
 
     @Override
     public void readAfter(Replica replica, int peer, Point point, BiConsumer<LogSlice, SliceNotes> read) {
-        shard.history.fetch(replica, peer, point, slice -> read.accept(slice, shard.replicas.notesOf(replica, slice)));
+        shard.history.fetch(
+                replica, peer, point, slice -> read.accept(slice, shard.replicas.notesOf(replica, slice, false)));
     }
 
     @Override
