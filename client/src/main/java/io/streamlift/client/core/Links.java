@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as this client sees it: the newest view, and a link to each node that it has had a use for. */
 final class Links {
+    private static final int USUAL_REPLICAS = 3;
+
     /** So many nodes lost in a row, with no answer from any other, suggest that the view's addresses are out of date. */
     private static final int LOSSES_TO_DOUBT_VIEW = 3;
 
@@ -171,7 +173,17 @@ final class Links {
     NodeList likelyMembersOf(StreamCall call) {
         NodeList quorum = call.route.quorum();
         // A stream that had one copy may have been given more, most likely on its slot.
-        return quorum.size() > 1 ? quorum : requireNonNull(view).slotOf(call.stream);
+        return quorum.size() > 1 ? quorum : usualMembersOf(call.stream);
+    }
+
+    /** A slot lacks the nodes that were down when it was dealt. If that left it too few for three replicas, they have the others. */
+    private NodeList usualMembersOf(StreamName stream) {
+        ClusterView known = requireNonNull(view);
+        NodeList members = known.slotOf(stream);
+        for (int node = 1; members.size() < USUAL_REPLICAS && node <= nodeCount(); node++) {
+            members = known.isUp(node) ? members.union(NodeList.of(node)) : members;
+        }
+        return members;
     }
 
     private boolean isSlow(int node) {

@@ -11,6 +11,7 @@ import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,27 @@ class FailoverLatencyTest {
     @Test
     void takesASecondAfterACut() {
         assertThat(p99MillisAfter(() -> cluster.isolate("c"))).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    void aPauseIsNoticedAsSoonIfTheSlotsWereDealtWhileAMemberWasDown() {
+        SimNode absent = cluster.node("a");
+        absent.killProcess();
+        cluster.registry().administer(new AdminRequest.SetGracePeriod(2_000));
+        cluster.runFor(ofSeconds(30));
+        cluster.registry().administer(new AdminRequest.Rebalance(new UUID(1, 1), 0));
+        absent.start();
+        cluster.runFor(ofSeconds(10));
+        cluster.registry().administer(new AdminRequest.SetDefaultFactor(3));
+        SimStream stream = cluster.createStreamOn("c");
+        stream.appendAndAwaitAck("first");
+        assertThat(cluster.registry().view().slotOf(stream.name()).size()).isEqualTo(2);
+        assertThat(stream.quorum()).hasSize(3);
+
+        leader.pause();
+
+        assertThat(cluster.world().runUntil(stream.append("next")::isDone, ofMillis(550)))
+                .isTrue();
     }
 
     private long p99MillisAfter(Runnable fault) {
