@@ -10,6 +10,4 @@
 
 **Test.** `HeirsTest.anHeirThatIsPassedOverSoonFreesItsIdsIfMemoryIsShort`.
 
-**What is left.** The tester's script still fails, in one run. It had 7 appends refused over about 5 s, where it had 2,390 over 60 s. An heir may take the room of the node's own streams for as long as it is being asked.
-
-**What remains.** Such a node can still refuse appends while it is being asked, and for up to 0.75 s afterwards.
+**What was left.** The tester's script still had 7 appends refused over about 5 s, where it had 2,390 over 60 s. That was [a second bug](heir-takes-the-room-of-its-own-streams.md).

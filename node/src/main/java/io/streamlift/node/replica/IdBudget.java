@@ -25,6 +25,9 @@ public final class IdBudget {
     private final int manyIds;
     private final AtomicLong usedBytes = new AtomicLong();
 
+    /** The part of that which followers hold, in case they lead next. */
+    private final AtomicLong earlyBytes = new AtomicLong();
+
     public IdBudget(CoreMemory memory, long nodeMemoryBytes) {
         this(memory, nodeMemoryBytes, Long.SIZE, NodeSettings.DEFAULT_MANY_IDS);
     }
@@ -47,9 +50,13 @@ public final class IdBudget {
         return manyIds;
     }
 
-    /** Whether a stream whose ids take this much may have another append. Others cannot take the first half of the budget. */
+    /**
+     * Whether a stream whose ids take this much may have another append. Others cannot take the first half of the budget. What followers
+     * hold does not count, since they soon give it up when the budget is tight, or else lead.
+     */
     public boolean mayGrow(long sizeBytes) {
-        return sizeBytes <= EXEMPT_BYTES || (sizeBytes < freeBytes() && (!isTight() || memory.hasRoomFor(Claim.IDS)));
+        return sizeBytes <= EXEMPT_BYTES
+                || (sizeBytes < freeBytes() + earlyBytes.get() && (!isTight() || memory.hasRoomFor(Claim.IDS)));
     }
 
     /** Whether it may go on loading. That is allowed more, since a new leader must hold all that the last one did. */
@@ -90,6 +97,11 @@ public final class IdBudget {
 
     void charge(long bytes) {
         usedBytes.addAndGet(bytes);
+    }
+
+    /** Notes a change in how much of what is charged is a follower's. */
+    void countAsEarly(long bytes) {
+        earlyBytes.addAndGet(bytes);
     }
 
     private long freeBytes() {

@@ -274,7 +274,7 @@ public final class ReplicaCache {
                 + (role == null ? 0 : role.sizeBytes());
         sizeBytes += size - replica.accountedBytes;
         replica.accountedBytes = size;
-        accountIds(replica, role == null ? 0 : role.idBytes());
+        accountIds(replica, role == null ? 0 : role.idBytes(), role != null && role.onlyFollows());
         accountTail(replica, replica.log().uncommittedBytes());
         accountLog(replica, replica.log().sizeBytes());
     }
@@ -326,7 +326,12 @@ public final class ReplicaCache {
         return sizeBytes + rows.sizeBytes();
     }
 
-    private void accountIds(Replica replica, long bytes) {
+    private void accountIds(Replica replica, long bytes, boolean early) {
+        if (early || replica.idsAreEarly) {
+            idBudget.countAsEarly(
+                    (early ? chargeFor(bytes) : 0) - (replica.idsAreEarly ? replica.accountedIdBytes : 0));
+            replica.idsAreEarly = early;
+        }
         chargeIds(chargeFor(bytes) - replica.accountedIdBytes);
         replica.accountedIdBytes = chargeFor(bytes);
     }
@@ -478,7 +483,7 @@ public final class ReplicaCache {
         hand = Math.min(hand, clock.size());
         replica.evict();
         sizeBytes -= replica.accountedBytes;
-        accountIds(replica, 0);
+        accountIds(replica, 0, false);
         accountTail(replica, 0);
         accountLog(replica, 0);
     }

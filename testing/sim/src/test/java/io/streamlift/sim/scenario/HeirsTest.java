@@ -114,20 +114,9 @@ class HeirsTest {
     /** Both members are asked, and the one that is not chosen must make room for the ids of its own streams. */
     @Test
     void anHeirThatIsPassedOverSoonFreesItsIdsIfMemoryIsShort() {
-        cluster.addNode("a", Hardware.ordinary("zone", 1));
-        cluster.addNode("b", Hardware.ordinary("zone", 1));
-        cluster.addNode("c", new Hardware("zone", 1, 8 << 20, false));
-        cluster.startAll();
-        SimStream stream = cluster.createStreamOn("a");
-        stream.moveAndAwaitSettled("a", "b", "c");
+        SimStream stream = createWithSmallLastMember();
         SimNode small = cluster.node("c");
-        String[] texts = Collections.nCopies(8, "x").toArray(String[]::new);
-        for (int i = 0; i < 31_000; i++) {
-            var stored = stream.append(texts);
-            if (i % 250 == 249) {
-                assertThat(cluster.await(stored)).isEqualTo(SimClient.Outcome.STORED);
-            }
-        }
+        storeSmallAppends(stream, 31_000);
         cluster.runFor(ofSeconds(1));
         small.disk().slowReadsTo(ofMillis(2));
 
@@ -138,6 +127,26 @@ class HeirsTest {
 
         assertThat(stream.inspectOn("b").leading()).isTrue();
         assertThat(count(small, "id_bytes")).isZero();
+    }
+
+    @Test
+    void andUntilThenRefusesNoAppendOfItsOwnStreams() {
+        SimStream stream = createWithSmallLastMember();
+        SimNode small = cluster.node("c");
+        SimStream own = cluster.createStreamOn("c");
+        storeSmallAppends(own, 17_000);
+        storeSmallAppends(stream, 17_000);
+        cluster.runFor(ofSeconds(1));
+        Traffic traffic = write(own);
+        long ownBytes = count(small, "id_bytes");
+        long refused = count(small, "requests_overloaded_total");
+
+        cluster.node("a").stop();
+        cluster.runUntil(() -> count(small, "id_bytes") > ownBytes + (1 << 20));
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(count(small, "requests_overloaded_total")).isEqualTo(refused);
+        traffic.finishWithNothingLost();
     }
 
     @Test
@@ -269,6 +278,27 @@ class HeirsTest {
 
         assertThat(stream.inspectOn(preferred.name()).leading()).isTrue();
         requireEveryRetryKnown(stream, traffic);
+    }
+
+    private SimStream createWithSmallLastMember() {
+        cluster.addNode("a", Hardware.ordinary("zone", 1));
+        cluster.addNode("b", Hardware.ordinary("zone", 1));
+        cluster.addNode("c", new Hardware("zone", 1, 8 << 20, false));
+        cluster.startAll();
+        SimStream stream = cluster.createStreamOn("a");
+        stream.moveAndAwaitSettled("a", "b", "c");
+        return stream;
+    }
+
+    /** Every id of such an append is remembered. */
+    private void storeSmallAppends(SimStream stream, int appends) {
+        String[] texts = Collections.nCopies(8, "x").toArray(String[]::new);
+        for (int i = 0; i < appends; i++) {
+            var stored = stream.append(texts);
+            if (i % 250 == 249) {
+                assertThat(cluster.await(stored)).isEqualTo(SimClient.Outcome.STORED);
+            }
+        }
     }
 
     private SimStream fillOn(String... members) {
