@@ -55,7 +55,7 @@ The first wave's p99 was 1.09 times that after it, where the target allows 1.25.
 
 | what happened | what is known |
 |---|---|
-| **One hot stream's appends took up to 15.5 s when the zone came back.** The other seven stayed under 0.25 s. | A node of that zone served it about 20 s after its start. For eight seconds the mean of its stage `prepare` was 0.5 to 1 s, although it already held 10 MB of ids. It counted takeovers from its ninth second on. So it may have won the stream in an election, which waits for no heir, and the retries that had piled up may then each have searched the disk. Neither is traced. |
+| **One hot stream's appends took up to 15.5 s when the zone came back.** The other seven stayed under 0.25 s. | A node of that zone served it about 20 s after its start. For eight seconds the mean of its stage `prepare` was 0.5 to 1 s, although it already held 10 MB of ids. It counted takeovers from its ninth second on. So it may have won the stream in an election, which waits for no heir, and the retries that had piled up may then each have searched the disk. That guess was wrong, and [the cause](bugs/lagging-member-deposes-its-leader.md) has since been fixed. |
 | **279,230 deliveries of one hot stream came over 30 s late**, from about second 310. | Its slowest append took 2.0 s, so late appends do not explain it, as we had [supposed](reopening-tails.md). Its runner lost 18% to its host, and was at most 0.6 s late in sending. Its records later showed that [the runner held them, and that the node then starved that connection's quiet tails](bugs/busy-tails-starve-quiet-ones.md). |
 | **45 deliveries came over 30 s late before any wave**, in seconds 45 to 90. 0.4.0 had none. | Those that were listed were not of hot streams. New subscriptions now [yield to appends](reopening-tails.md), so those at a starved node may have opened that late. That guess was wrong, since a tail that opens late at the end is owed nothing. [Tails that were being reopened](bugs/resumed-tails-wait-for-new-ones.md) are the likelier cause. |
 | Some other streams' appends took 5.5 s when the zone was lost. | The worst node's `prepare` had a p99 of 1.1 s then. The cluster made 18,000 takeovers a second. |

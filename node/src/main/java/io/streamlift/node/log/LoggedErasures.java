@@ -49,7 +49,8 @@ public final class LoggedErasures {
 
     /** Whether the piece has content that one of these erases. */
     public boolean eraseAnyOf(LogSlice slice) {
-        return !all.isEmpty() && slice.runs().stream().anyMatch(run -> mask(run) != run);
+        return !all.isEmpty()
+                && slice.runs().stream().anyMatch(run -> !mask(run).equals(run));
     }
 
     /** With those among events that continue the log. */
