@@ -50,7 +50,7 @@ class LaggingCandidateTest {
         cluster.runFor(ofSeconds(1));
 
         assertThat(count(a, "elections_yielded_total")).isZero();
-        assertThat(traffic.slowest()).isLessThan(ofMillis(1_000));
+        assertThat(traffic.slowest()).isLessThan(ofSeconds(1));
         traffic.finishWithNothingLost();
     }
 
