@@ -62,7 +62,11 @@ final class ClusterCommands {
                 "no backup has such a part");
         TokenCommands.requirePrefix(backup.prefix());
         long begunMillis = Math.min(backup.begunMillis(), tables.globals.wallMillis);
-        tables.backups.add(new GoodBackup(backup.kind(), backup.prefix(), begunMillis), report.part(), report.parts());
+        tables.backups.add(
+                new GoodBackup(backup.kind(), backup.prefix(), begunMillis),
+                report.part(),
+                report.parts(),
+                prefixes -> tables.globals.hasFifthVersion() ? tables.tokens.grantCrowding(prefixes) : "");
         return new Done("");
     }
 

@@ -26,6 +26,7 @@ import io.streamlift.registry.replay.OldRule;
 import io.streamlift.registry.table.NameRange;
 import io.streamlift.registry.table.NodeEntry;
 import io.streamlift.registry.table.NodeTable;
+import io.streamlift.registry.table.RestoredPrefixes;
 import io.streamlift.registry.table.Row;
 import io.streamlift.registry.table.Shape;
 import io.streamlift.registry.table.Tables;
@@ -239,18 +240,27 @@ final class RecoveryCommands {
     RegistryReply markRestored(String prefix) {
         requireRestoresRecorded();
         require(
-                tables.restoredPrefixes.add(prefix),
+                mark(tables.restoredPrefixes, prefix),
                 "too many restored prefixes await `streamlift stream confirm-reset --all`");
         return new RegistryReply.Done("");
     }
 
     RegistryReply markRestoring(AdminRequest.MarkSalvage mark) {
         if (mark.isUnderWay()) {
-            require(tables.restoringPrefixes.add(mark.prefix()), "too many restores have not ended");
+            require(mark(tables.restoringPrefixes, mark.prefix()), "too many restores have not ended");
         } else {
             tables.restoringPrefixes.remove(mark.prefix());
         }
         return new RegistryReply.Done("");
+    }
+
+    /** A tenant that has filled the table gets one mark for its whole prefix instead, which only makes its own streams more cautious. */
+    private boolean mark(RestoredPrefixes marks, String prefix) {
+        if (marks.add(prefix)) {
+            return true;
+        }
+        String crowding = tables.globals.hasFifthVersion() ? tables.tokens.grantCrowding(marks.all()) : "";
+        return !crowding.isEmpty() && marks.add(crowding) && marks.add(prefix);
     }
 
     RegistryReply noteUnfinished(AdminRequest.NoteUnfinished note) {

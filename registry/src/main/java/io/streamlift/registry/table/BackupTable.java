@@ -8,10 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** When the last good backup of each prefix began. One that is split among machines is as old as its oldest part. */
 public final class BackupTable {
-    /** Beyond this, the prefix whose backup is oldest is forgotten, but never the empty one. */
+    /** Beyond this, a prefix whose backup is old is forgotten, but never the empty one. */
     static final int MAX_PREFIXES = 1_000;
 
     /** {@code whole} began at 0 if there has been none. {@code parts} has a time, or 0, for each part of the split that was used last. */
@@ -35,12 +36,13 @@ public final class BackupTable {
                 .toList();
     }
 
-    /** Parts are numbered from 1. */
-    public void add(GoodBackup backup, int part, int count) {
+    /** Parts are numbered from 1. Given the prefixes of a full table, {@code crowding} says under which one to make room. */
+    public void add(GoodBackup backup, int part, int count, Function<List<String>, String> crowding) {
         String name = nameOf(backup);
         Entry before = byName.get(name);
         if (before == null && byName.size() >= MAX_PREFIXES) {
-            forgetOldest();
+            forgetOldestUnder(crowding.apply(
+                    byName.values().stream().map(each -> each.whole.prefix()).toList()));
         }
         List<Long> parts = new ArrayList<>(
                 before != null && before.parts.size() == count ? before.parts : Collections.nCopies(count, 0L));
@@ -54,10 +56,10 @@ public final class BackupTable {
         });
     }
 
-    private void forgetOldest() {
+    private void forgetOldestUnder(String prefix) {
         String oldest = nameOf(byName.values().stream()
                 .map(Entry::whole)
-                .filter(backup -> !backup.prefix().isEmpty())
+                .filter(backup -> !backup.prefix().isEmpty() && backup.prefix().startsWith(prefix))
                 .min(Comparator.comparingLong(GoodBackup::begunMillis))
                 .orElseThrow());
         byName.remove(oldest);

@@ -1,6 +1,9 @@
 package io.streamlift.registry.table;
 
+import io.streamlift.protocol.access.Grant;
 import io.streamlift.protocol.access.TokenInfo;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -8,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The tokens, a row each, and all in memory. */
 public final class TokenTable {
+    /** A tenth of the tables of prefixes. */
+    private static final int CROWD = 100;
+
     private final Meta meta;
     private final NavigableMap<Long, TokenInfo> byId = new TreeMap<>();
     private long version;
@@ -34,6 +40,21 @@ public final class TokenTable {
 
     public @Nullable TokenInfo get(long id) {
         return byId.get(id);
+    }
+
+    /** The longest prefix of a grant under which so many of these lie that they crowd others out of a table, or "" if there is none. */
+    public String grantCrowding(List<String> prefixes) {
+        List<String> sorted = prefixes.stream().sorted().toList();
+        return byId.values().stream()
+                .flatMap(token -> token.grants().stream())
+                .map(Grant::prefix)
+                .filter(granted -> {
+                    int found = Collections.binarySearch(sorted, granted);
+                    int last = (found < 0 ? ~found : found) + CROWD - 1;
+                    return last < sorted.size() && sorted.get(last).startsWith(granted);
+                })
+                .max(Comparator.comparingInt(String::length))
+                .orElse("");
     }
 
     public void put(TokenInfo token) {

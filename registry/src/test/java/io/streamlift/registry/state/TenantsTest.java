@@ -2,10 +2,13 @@ package io.streamlift.registry.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.protocol.access.Grant;
+import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.cluster.ClusterVersion;
 import io.streamlift.protocol.cluster.VersionRange;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.FactorDefault;
+import io.streamlift.protocol.registry.GoodBackup;
 import io.streamlift.protocol.registry.RegistryReply;
 import io.streamlift.protocol.registry.RequestLimits;
 import io.streamlift.protocol.registry.Selection;
@@ -49,6 +52,39 @@ class TenantsTest {
         old.ask(new AdminRequest.SetFactorDefault(new FactorDefault(IMPOSSIBLE, FactorDefault.INHERIT, 0)));
 
         assertThat(defaultsOf(old)).isEmpty();
+    }
+
+    @Test
+    void itsMarksOfRestoresLeaveRoomForThoseOfOthers() {
+        createTokenFor("a/");
+        for (int i = 0; i < 1_000; i++) {
+            scene.ask(new AdminRequest.MarkRestored("a/" + i + "/"));
+            scene.ask(new AdminRequest.MarkSalvage("a/" + i + "/", true));
+        }
+
+        assertThat(scene.ask(new AdminRequest.MarkRestored("b/"))).isInstanceOf(RegistryReply.Done.class);
+        assertThat(scene.ask(new AdminRequest.MarkSalvage("b/", true))).isInstanceOf(RegistryReply.Done.class);
+
+        assertThat(((RegistryReply.Lineage) scene.ask(new AdminRequest.GetLineage())).restoredPrefixes())
+                .containsExactly("a/", "b/");
+    }
+
+    @Test
+    void itsBackupsPushOutNoneOfOthers() {
+        createTokenFor("a/");
+        scene.ask(new AdminRequest.ReportBackup(new GoodBackup(GoodBackup.Kind.STREAMS, "b/", 1), 1, 1));
+
+        for (int i = 0; i < 1_001; i++) {
+            scene.ask(new AdminRequest.ReportBackup(new GoodBackup(GoodBackup.Kind.STREAMS, "a/" + i, 2), 1, 1));
+        }
+
+        assertThat(((RegistryReply.Backups) scene.ask(new AdminRequest.ListBackups())).latest())
+                .hasSize(1_000)
+                .anyMatch(backup -> backup.prefix().equals("b/"));
+    }
+
+    private void createTokenFor(String prefix) {
+        scene.ask(new AdminRequest.CreateToken("t", List.of(new Grant(Right.ADMIN, prefix)), "0".repeat(64)));
     }
 
     @Test
