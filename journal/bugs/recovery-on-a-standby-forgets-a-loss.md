@@ -1,6 +1,6 @@
 # A recovery on a standby let the mirror delete the only copy of events
 
-**Found by** a reading of the mirror, by a model. The simulator then showed it.
+**Found by** a reading of the mirror, by a model. The simulator then showed it, and so did an outside test on real processes.
 
 **How it showed.** A forced recovery at the source gave up three events, which the standby kept. The standby's own stream was then recovered whole. The mirror deleted the three events, and named no problem. It did so too if it first saw the source's recovery after the standby's.
 

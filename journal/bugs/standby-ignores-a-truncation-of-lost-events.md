@@ -1,6 +1,6 @@
 # A standby kept truncated events that its source had lost before
 
-**Found by** an outside test of the operator's tools, by a model, whose script for it was read and then played in the simulator.
+**Found by** an outside test of the operator's tools, by a model, on real processes.
 
 **How it showed.** A recovery at the source gave up a stream's first events, which the standby kept. The application then truncated the source before one of those, and the standby went on showing them all.
 

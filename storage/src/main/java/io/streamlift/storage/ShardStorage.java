@@ -141,6 +141,9 @@ public interface ShardStorage {
     /** Lowers what {@link NodeStorage#wipedBeforeMillis} is to give, also after the wipe under way. Only the shard that wipes calls this. */
     void takeBackWipe(long coversMillis);
 
+    /** As {@link #takeBackWipe}, for any shard. Nothing that it journals or seals from now on reaches the disk before that is durable. */
+    void takeBackWipeFirst(long coversMillis);
+
     /** Lists a page of all shards' sealed states in name order. {@link SealedState#resumeAfter} says if there are more. */
     void scanStates(@Nullable StreamName after, int limit, Consumer<List<SealedState>> scanned);
 

@@ -1,9 +1,11 @@
 package io.streamlift.node.replica;
 
+import io.streamlift.node.clock.AgeClock;
 import io.streamlift.node.host.Host;
 import io.streamlift.node.log.Births;
 import io.streamlift.node.log.LogSlice;
 import io.streamlift.node.log.Run;
+import io.streamlift.storage.ShardStorage;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,11 +16,15 @@ public final class GoneEvents {
     public static final long NONE = -1;
 
     private final Host host;
+    private final AgeClock clock;
+    private final ShardStorage storage;
     private final AtomicLong deletedAgeMillis = new AtomicLong(NONE);
     private final AtomicLong erasedAgeMillis = new AtomicLong(NONE);
 
-    GoneEvents(Host host) {
+    GoneEvents(Host host, AgeClock clock, ShardStorage storage) {
         this.host = host;
+        this.clock = clock;
+        this.storage = storage;
     }
 
     /** The greatest age since the last call of an event that the replica itself knows to be deleted, or that a recovery has brought. */
@@ -44,6 +50,9 @@ public final class GoneEvents {
             long stamp = run.events().timeMillis(0);
             long ageMillis = Math.max(-ages.of(run.firstPosition(), stamp), host.wallMillis() - stamp);
             greatestMillis.accumulateAndGet(Math.max(0, ageMillis), Math::max);
+            // The node may be killed before its wiper has taken the age.
+            long nowMillis = Math.min(host.wallMillis(), clock.registryWallMillis());
+            storage.takeBackWipeFirst(nowMillis - ageMillis - Births.MOST_SLACK_MILLIS);
         }
     }
 }

@@ -55,6 +55,12 @@ final class Shard implements ShardStorage {
     private long journalledBatches;
     private long durableBatches;
 
+    /** How many calls of {@link #takeBackWipeFirst} are under way. Batches and seals wait meanwhile. */
+    private int takingBack;
+
+    private long takingBackToMillis;
+    private final Queue<Runnable> heldBatches = new ArrayDeque<>();
+
     Shard(Executor loop, Running running, SealedStore store, WitnessStore witnesses, Workers workers) {
         this.witnesses = witnesses;
         this.loop = loop;
@@ -73,6 +79,14 @@ final class Shard implements ShardStorage {
     public void journal(ByteView batch, LongConsumer durable) {
         journalledBatches++;
         running.peak.watch();
+        if (takingBack > 0) {
+            heldBatches.add(() -> append(batch, durable));
+        } else {
+            append(batch, durable);
+        }
+    }
+
+    private void append(ByteView batch, LongConsumer durable) {
         holds.add(journal.durablePosition());
         journal.append(
                 batch,
@@ -230,7 +244,25 @@ final class Shard implements ShardStorage {
 
     @Override
     public void takeBackWipe(long coversMillis) {
-        running.wipe.takeBack(coversMillis);
+        running.wipe.takeBack(coversMillis, () -> {});
+    }
+
+    @Override
+    public void takeBackWipeFirst(long coversMillis) {
+        if (running.wipe.mayCoverMoreThan(coversMillis) && (takingBack == 0 || coversMillis < takingBackToMillis)) {
+            takingBack++;
+            takingBackToMillis = coversMillis;
+            running.wipe.takeBack(coversMillis, () -> loop.execute(this::tookBack));
+        }
+    }
+
+    private void tookBack() {
+        if (--takingBack == 0) {
+            while (!heldBatches.isEmpty()) {
+                heldBatches.remove().run();
+            }
+            submitSeals();
+        }
     }
 
     @Override
@@ -244,7 +276,9 @@ final class Shard implements ShardStorage {
     }
 
     private void submitSeals() {
-        while (!waitingSeals.isEmpty() && waitingSeals.element().afterBatches() <= durableBatches) {
+        while (takingBack == 0
+                && !waitingSeals.isEmpty()
+                && waitingSeals.element().afterBatches() <= durableBatches) {
             waitingSeals.remove().submit().run();
         }
     }

@@ -40,10 +40,14 @@ final class Wipe {
     /** What the wipe under way is to save, or 0. It belongs to the lane. */
     private long coveringMillis;
 
+    /** The file has no later time than this, and the wipe under way saves none. Only the lane writes it. */
+    private volatile long latestMillis = Long.MAX_VALUE;
+
     Wipe(Running running, Folder folder, Geometry geometry, Workers workers) {
         this.running = running;
         this.folder = folder;
-        lane = new Lane(workers.background(), workers.scheduler());
+        // A shard's appends may wait for a take-back, which must not queue behind the reads of a wave.
+        lane = new Lane(workers.foreground(), workers.scheduler());
         paddingBytes = Math.min(PADDING_BYTES, geometry.frameBytes());
     }
 
@@ -62,16 +66,26 @@ final class Wipe {
 
     /** Comes before each {@link #run}. */
     void expectToCover(long coversMillis) {
-        lane.execute(() -> coveringMillis = coversMillis);
+        lane.execute(() -> {
+            coveringMillis = coversMillis;
+            latestMillis = Math.max(latestMillis, coversMillis);
+        });
+    }
+
+    boolean mayCoverMoreThan(long millis) {
+        return latestMillis > millis;
     }
 
     /** As {@link ShardStorage#takeBackWipe}. Where there is no room for a new file, the old one goes. */
-    void takeBack(long coversMillis) {
+    void takeBack(long coversMillis, Runnable done) {
         lane.execute(() -> {
             coveringMillis = Math.min(coveringMillis, coversMillis);
-            if (load(folder) > coversMillis && !save(coversMillis)) {
+            long savedMillis = load(folder);
+            if (savedMillis > coversMillis && !save(coversMillis)) {
                 folder.delete(FILE);
             }
+            latestMillis = Math.max(coveringMillis, Math.min(savedMillis, coversMillis));
+            done.run();
         });
     }
 

@@ -168,6 +168,24 @@ class WipedTimeTest {
         assertWipedNoLaterThan(b, deletedNanos);
     }
 
+    @Test
+    void evenIfTheNodeIsKilledAsSoonAsItHasThem() {
+        long deletedNanos = deleteOnAAndWipeBLongAfter();
+
+        stream.moveTo("b");
+        cluster.runUntil(() -> b.stats().getOrDefault("deleted_pieces_copied_total", 0L) > 0);
+        while (Wiping.marksOn(b).size() < 2) {
+            cluster.runFor(Duration.ofNanos(200_000));
+        }
+        b.kill();
+        a.crash();
+        b.start();
+        cluster.runUntil(b::isServing);
+
+        assertThat(Wiping.marksOn(b)).hasSize(2);
+        assertWipedNoLaterThan(b, deletedNanos);
+    }
+
     /** Their owner's clock stands still, so it never finds them old enough to free. */
     private long deleteOnAAndWipeBLongAfter() {
         appendMarked(2);
