@@ -185,13 +185,17 @@ public final class DurableFiles {
         }
     }
 
-    /** Some network file systems have no such flush, and say so with EINVAL. As PostgreSQL does, this takes that for success. */
     public static void flushParentOf(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(parentOf(path), StandardOpenOption.READ)) {
+        flushDirectory(parentOf(path));
+    }
+
+    /** Some network file systems have no such flush, and say so with EINVAL. As PostgreSQL does, this takes that for success. */
+    static void flushDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
             channel.force(true);
         } catch (IOException e) {
             if (!"Invalid argument".equals(e.getMessage())) {
-                throw new IOException("the flush of the directory " + parentOf(path) + " failed: " + e, e);
+                throw new IOException("the flush of the directory " + directory + " failed: " + e, e);
             }
         }
     }

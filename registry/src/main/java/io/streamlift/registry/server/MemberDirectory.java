@@ -2,6 +2,7 @@ package io.streamlift.registry.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.streamlift.protocol.file.CopiedDirectory;
 import io.streamlift.protocol.file.DurableFiles;
 import io.streamlift.registry.link.MarkFile;
 import io.streamlift.registry.raft.VotersFile;
@@ -57,6 +58,7 @@ final class MemberDirectory implements AutoCloseable {
         this.path = path;
         this.lock = lock;
         takeLock();
+        CopiedDirectory.flushIfNew(path, LOCK, lock);
         membership = Files.notExists(path.resolve(NOTE))
                 ? null
                 : Files.size(path.resolve(NOTE)) == 0 ? recover(path, name) : read(path, name);
@@ -75,7 +77,8 @@ final class MemberDirectory implements AutoCloseable {
         if (Files.notExists(path.resolve(NOTE))) {
             requireBlank(path);
         }
-        FileChannel lock = FileChannel.open(path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel lock = FileChannel.open(
+                path.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         try {
             return new MemberDirectory(path, name, lock);
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.streamlift.storage.disk;
 
+import io.streamlift.protocol.file.CopiedDirectory;
 import io.streamlift.storage.engine.JoinToken;
 import io.streamlift.storage.engine.Reserve;
 import io.streamlift.storage.engine.Volume;
@@ -63,6 +64,7 @@ final class DiskVolume implements Volume, AutoCloseable {
         live = root.resolve(LIVE);
         requireNothingForeign(root);
         lock = lock(root);
+        CopiedDirectory.flushIfNew(root, LOCK, lock);
         DiskFolder.createDirectory(live);
         // A process that was killed just after a rename has left the new name in the cache alone.
         DiskFolder.flushDirectory(root);
@@ -185,7 +187,11 @@ final class DiskVolume implements Volume, AutoCloseable {
             FileChannel channel = null;
             boolean locked = false;
             try {
-                channel = FileChannel.open(root.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                channel = FileChannel.open(
+                        root.resolve(LOCK),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE);
                 locked = channel.tryLock() != null;
                 if (locked) {
                     return channel;
