@@ -12,7 +12,9 @@ import io.streamlift.protocol.registry.LastExclusion;
 import io.streamlift.protocol.stream.StreamName;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -420,6 +422,24 @@ public final class RecoveryPlan<T> {
      * {@link #rank}. Fails if one cannot be read any more.
      */
     public void read(Salvage.Reader reader) {
+        // P11: each copy hides only what its own erasures name, and one that lags may fill a hole before a later
+        // erasure.
+        Set<Long> erased = new HashSet<>();
+        if (shares.stream().anyMatch(share -> !share.copy.equals(shares.getLast().copy))) {
+            readShares((part, _) ->
+                    part.events().toEvents(part.firstPosition()).forEach(event -> erased.addAll(event.erases())));
+        }
+        readShares((part, notes) -> reader.take(
+                erased.isEmpty()
+                        ? part
+                        : new Run(
+                                part.ballot(),
+                                part.firstPosition(),
+                                part.events().erase(part.firstPosition(), erased::contains)),
+                notes));
+    }
+
+    private void readShares(Salvage.Reader reader) {
         for (Share<T> share : shares) {
             long end = share.stretch.end.position();
             for (long position = share.stretch.from; position < end; ) {

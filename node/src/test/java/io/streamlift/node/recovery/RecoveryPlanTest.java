@@ -14,11 +14,14 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.registry.LastExclusion;
+import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
+import io.streamlift.protocol.stream.StoredEvent;
 import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireReader;
 import io.streamlift.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -344,6 +347,33 @@ class RecoveryPlanTest {
         assertThat(plan.isDamaged()).isTrue();
         plan.read((part, _) ->
                 assertThat(part.events().toEvents(part.firstPosition())).allMatch(event -> event.timeMillis() == 0));
+    }
+
+    @Test
+    void aCopyThatMissedAnErasureFillsAHoleWithoutTheErasedContent() {
+        Point end = new Point(LATEST, 100);
+        Point lag = new Point(LATEST, 50);
+        EventBlock erasure = EventBlock.erasing(Erasure.of(new UUID(1, 1), 25));
+        RecoveryPlan.Source source = from -> new Run(
+                LATEST,
+                from,
+                from == 60
+                        ? erasure
+                        : EventBlock.timed(new Event(new UUID(0, from), "", new byte[0], new byte[] {1}, false), 0));
+        List<Stretch> aroundHole = List.of(stretch(0, LATEST, 20), stretch(30, LATEST, 100));
+        var whole = RecoveryPlan.Hidden.NOTHING;
+        var damaged = new Copy<>("damaged", 3, 0, end, end, aroundHole, whole, source);
+        var lagging = new Copy<>("lagging", 3, 0, lag, lag, List.of(stretch(0, LATEST, 50)), whole, source);
+
+        List<StoredEvent> read = new ArrayList<>();
+        RecoveryPlan.of(RECORD, List.of(damaged, lagging))
+                .read((part, _) -> read.addAll(part.events().toEvents(part.firstPosition())));
+
+        assertThat(read)
+                .hasSize(100)
+                .filteredOn(StoredEvent::erased)
+                .map(StoredEvent::position)
+                .containsExactly(25L);
     }
 
     private static StreamRecord recoveredFrom(Point end, Point committed) {
