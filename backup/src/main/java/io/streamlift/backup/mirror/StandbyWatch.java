@@ -137,7 +137,7 @@ final class StandbyWatch {
             }
         }
         if (hasUnnamed) {
-            faults.add(fault + ". See `streamlift cluster status` there.");
+            faults.add(fault + ". See `streamlift node list` there.");
         }
         return hasUnnamed || problems.size() > before;
     }

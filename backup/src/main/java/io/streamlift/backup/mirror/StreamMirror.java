@@ -2,6 +2,7 @@ package io.streamlift.backup.mirror;
 
 import static io.streamlift.backup.mirror.StreamPair.then;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.streamlift.backup.PageCursor;
 import io.streamlift.backup.mirror.Link.Pace;
@@ -364,7 +365,9 @@ final class StreamMirror {
         boolean followsEvent = copy.last() != null && context.watch().hasFifthVersion();
         var births = ages.birthsOf(step.position(), events, followsEvent, wallMillis, context.nowMillis());
         EventBlock all = step.gap() == 0 ? events : EventBlock.concat(List.of(standIns.events(), events));
-        return then(copy.store(standby(), all, step.withStandIns(births), wallMillis), () -> {
+        CompletableFuture<Boolean> stored = copy.store(standby(), all, step.withStandIns(births), wallMillis)
+                .exceptionallyCompose(failure -> makeRoom(failure, state).thenCompose(_ -> failedFuture(failure)));
+        return then(stored, () -> {
             roundsInVain = 0;
             readsLarge = false;
             return then(
@@ -374,6 +377,13 @@ final class StreamMirror {
                                     truncationFor(state), state.record().retention()),
                             () -> finish(state)));
         });
+    }
+
+    /** A truncation beyond the standby's end comes with the next events. If a full disk keeps those out, all but the last event go at once. */
+    private CompletableFuture<Boolean> makeRoom(Throwable failure, Response.Surveyed state) {
+        boolean isFull = String.valueOf(failure.getMessage()).contains(Response.Failure.DISK_FULL);
+        long first = Math.min(divergence.deletedBelow(state), copy.end() - 1);
+        return isFull && first > 0 ? retention.retain(first, state.record().retention()) : completedFuture(false);
     }
 
     /** The source's first position, or 0 if that would empty the standby's stream while the source's has events. It then comes with those. */

@@ -135,6 +135,9 @@ public sealed interface Response {
 
     /** The request failed here. Ends a subscription. */
     record Failure(long id, ErrorCode code, String message) implements Response {
+        /** How the message of an append ends that a full disk has turned away. */
+        public static final String DISK_FULL = "full; delete or move streams, and retry";
+
         /** The message of an "unknown" that no retry can settle. */
         public static final String PLACE_IS_GONE =
                 "the stream is past the expected position, and the event there has been deleted, so nobody can tell whether it was this append's";

@@ -115,14 +115,7 @@ class MirrorTest {
         stream.appendAndAwaitAck("first");
         var _ = clusters.newProcess().mirror("");
         clusters.awaitCaughtUp();
-        SimStream reports = clusters.standby.stream(Standby.REPORTS);
-        for (SimNode node : clusters.standby.nodes()) {
-            for (long room = 256 << 20; reports.inspectOn(node.name()).takesAppends(); room = room * 19 / 20) {
-                node.disk().setCapacity(node.disk().usedBytes() + room);
-                clusters.world.runFor(Duration.ofMillis(200));
-            }
-        }
-        clusters.world.runFor(ofSeconds(20));
+        fillStandby(clusters);
 
         retain(clusters.source, stream.name(), new RetentionChange(Request.END, null, true));
         clusters.world.runFor(ofSeconds(10));
@@ -130,6 +123,26 @@ class MirrorTest {
         assertThat(clusters.standby.stream(stream.name()).record().retention().deleted())
                 .isTrue();
         promote(clusters);
+    }
+
+    @Test
+    void aFullStandbyMakesRoomOnceTheSourceIsTruncatedBeyondItsEnd() {
+        TwoClusters clusters = new TwoClusters(19, ofHours(1));
+        SimStream stream = clusters.source.createStreamOn("a");
+        stream.appendAndAwaitAck("0", "1", "2");
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        fillStandby(clusters);
+        stream.appendAndAwaitAck("3", "4");
+
+        retain(clusters.source, stream.name(), new RetentionChange(4, null, false));
+        clusters.world.runFor(ofSeconds(30));
+
+        assertThat(clusters.standby.stream(stream.name()).record().retention().truncatedBelow())
+                .isEqualTo(2);
+        clusters.standby.nodes().forEach(node -> node.disk().setCapacity(1L << 40));
+        clusters.awaitCaughtUp();
+        requireEqual(clusters, stream.name());
     }
 
     @Test
@@ -505,6 +518,17 @@ class MirrorTest {
         assertThat(failureOf(clusters, clusters.newProcess().promote(true))).contains("no mirror's standby");
 
         assertThat(clusters.standby.registry().listAll()).hasSize(1);
+    }
+
+    private static void fillStandby(TwoClusters clusters) {
+        SimStream reports = clusters.standby.stream(Standby.REPORTS);
+        for (SimNode node : clusters.standby.nodes()) {
+            for (long room = 256 << 20; reports.inspectOn(node.name()).takesAppends(); room = room * 19 / 20) {
+                node.disk().setCapacity(node.disk().usedBytes() + room);
+                clusters.world.runFor(Duration.ofMillis(200));
+            }
+        }
+        clusters.world.runFor(ofSeconds(20));
     }
 
     private static long storedOn(SimulatedCluster cluster) {
