@@ -48,7 +48,7 @@ public final class CopiedDirectory {
                 return FileVisitResult.CONTINUE;
             }
 
-            /** A volume's {@code lost+found} belongs to root. */
+            // A volume's lost+found belongs to root.
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
                 if (failure instanceof AccessDeniedException) {
