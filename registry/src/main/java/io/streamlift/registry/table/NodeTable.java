@@ -295,6 +295,7 @@ public final class NodeTable {
     public void setHealth(int id, NodeHealth health) {
         NodeEntry node = edit(id);
         boolean wasLastResort = node.isLastResort();
+        boolean wasFilled = node.health.nearlyFull();
         PeerCut cutBefore = node.health.cut();
         boolean tookAppends = takesAppends(id);
         boolean hasFilled = health.full() && !node.health.full() && !globals.replays(OldRule.NODE_HISTORY_UNKEPT);
@@ -310,7 +311,10 @@ public final class NodeTable {
         if (cutBefore == PeerCut.NONE && (health.cut() != PeerCut.NONE || hasFilled)) {
             node.downMillis = globals.nowMillis;
         }
-        if (cutBefore != health.cut() || tookAppends != takesAppends(id) || wasLastResort != node.isLastResort()) {
+        if (cutBefore != health.cut()
+                || tookAppends != takesAppends(id)
+                || wasLastResort != node.isLastResort()
+                || wasFilled != health.nearlyFull()) {
             placement = null;
         }
     }
@@ -391,9 +395,12 @@ public final class NodeTable {
 
     /** A placement over the nodes that are not retired, of which those that pass the test accept replicas. */
     public Placement placement(Predicate<NodeEntry> accepts) {
+        // Disks that other files have filled are avoided too. If all are so, that would only hide which nodes are slow.
+        boolean someHaveRoom = entries.stream().anyMatch(node -> !node.isRetired() && !node.health.nearlyFull());
+        Predicate<NodeEntry> isAvoided = node -> node.isLastResort() || (someHaveRoom && node.health.nearlyFull());
         return new Placement(entries.stream()
                 .filter(node -> !node.isRetired())
-                .map(node -> new Site(node.id(), node.seat, node.info.zone(), accepts.test(node), node.isLastResort()))
+                .map(node -> new Site(node.id(), node.seat, node.info.zone(), accepts.test(node), isAvoided.test(node)))
                 .toList());
     }
 
