@@ -3,7 +3,7 @@ import asyncio, collections, itertools, re
 from asyncio import gather, sleep
 from chaos import one_fault
 from cluster import now, read_head
-from episodes import episode
+from episodes import standalone
 from load import path
 from security import ONE, bearing
 
@@ -160,22 +160,20 @@ async def default_factors(o):
     await gather(*map(check, PREFIXES))
 
 
-@episode
+@standalone
 async def audit_through_faults(first):
     async with first.aside(members=3, secure=True) as o:
-        o.c.java_host = first.c.java_host
         await audited(o)
 
 
-@episode
+@standalone
 async def narrow_and_expiring_tokens(first):
     async with first.aside(secure=True) as o:
         await operating_only(o)
         await expiring(o)
 
 
-@episode
+@standalone
 async def default_factors_through_faults(first):
     async with first.aside(nodes=4, members=3) as o:
-        o.c.java_host = first.c.java_host
         await default_factors(o)

@@ -1,36 +1,26 @@
 """A second cluster with clients and a record of its own, for episodes that change a cluster for good."""
-import asyncio, contextlib, json
-import checks
+import asyncio, contextlib, os
+from cluster import now
 
 
 @contextlib.asynccontextmanager
-async def drivers(first, o):
+async def drivers(o):
     """Gives a second cluster a Java and a gRPC client."""
-    o.c.java_host = first.c.java_host
     await o.load.connect()
     await o.load.connect_kurrent()
     try:
         yield
     finally:
-        for task in list(o.load.tasks):
-            task.cancel()
-        for driver in (o.load.java, o.load.kurrent):
-            driver.kill()
+        await o.load.disconnect()
 
 
 @contextlib.asynccontextmanager
 async def recorded_aside(first, **shape):
-    """Yields the operator of a second cluster. Its record is checked when the episode ends, and counts in the first cluster's verdict."""
-    async with first.aside(**shape) as o:
-        c = o.c
-        try:
-            async with drivers(first, o):
-                o.ids = {node: (await c.listed(node)).get("id") for node in c.nodes}
-                yield o
-        finally:
-            for server in c.servers:
-                server.arrive()
-            judge(c, first.c)
+    """Yields the operator of a second cluster. Its record is checked with the first cluster's."""
+    async with first.aside(**shape) as o, drivers(o):
+        first.c.record(t="beside", record=os.path.relpath(o.c.file.name, first.c.dir), t0=now())
+        o.ids = {node: (await o.c.listed(node)).get("id") for node in o.c.nodes}
+        yield o
 
 
 @contextlib.asynccontextmanager
@@ -52,14 +42,3 @@ async def come_to_rest(o):
         task.cancel()
     while any(count for kind, count in o.load.busy.items() if kind != "other"):
         await asyncio.sleep(0.1)
-
-
-def judge(c, first):
-    c.file.flush()
-    verdict = checks.Verdict(map(json.loads, open(c.file.name)))
-    first.record(t="tested", counts=verdict.tested)
-    for promise, cases in verdict.broken.items():
-        for _, what, _, entries in cases:
-            first.finding(promise, False, " ".join([what, *map(checks.brief, entries)]))
-    for failure in verdict.kinds["harness"]:
-        first.record(**failure)

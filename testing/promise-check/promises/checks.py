@@ -7,6 +7,7 @@ from waits import Circumstances, is_forced
 
 PROMPT = 3.0    # seconds that stand for "about a second at worst" (21, 28, 29, 44, 45)
 SLACK = 0.3     # added to each documented time, for the clients' own scheduling
+CLOCK_SLACK = 0.1  # seconds by which an event's time may miss its append
 PLACE_IS_GONE = "nobody can tell whether"  # in the message of an "unknown" that no retry will change
 ALSO_JUDGES = {"api": 57, "set": 104, "batch": 164, "typescript": 168}  # an entry with such a field came over gRPC, from a set of tails, in a batch, or through that client
 SIGNS_OF_LOSS = (1, 11, 14, 15, 16, 25, 26, 43)
@@ -26,6 +27,33 @@ def place(expected):
 def is_idle_removal(call):
     """Whether the removal of a default was told that there is none."""
     return call["r"] == "invalid" and "prefix" in call and not call["amount"]
+
+
+def union(spans):
+    merged = []
+    for t0, t1 in sorted(spans):
+        if merged and t0 <= merged[-1][1]:
+            merged[-1][1] = max(merged[-1][1], t1)
+        else:
+            merged.append([t0, t1])
+    return merged
+
+
+class Times:
+    """The times of a stream's events that have been seen, as runs in which they do not fall."""
+
+    def __init__(self, stamps):
+        self.positions = sorted(stamps)
+        self.values = [stamps[position] for position in self.positions]
+        self.falls = [index for index in range(1, len(self.values)) if self.values[index] < self.values[index - 1]]
+
+    def extremes(self, start, end):
+        """The earliest and the latest, from position `start` to before `end`."""
+        first, after = bisect.bisect_left(self.positions, start), bisect.bisect_left(self.positions, end)
+        if first >= after:
+            return INFINITE, -INFINITE
+        falls = self.falls[bisect.bisect_right(self.falls, first):bisect.bisect_left(self.falls, after)]
+        return min(self.values[index] for index in (first, *falls)), max(self.values[index - 1] for index in (*falls, after))
 
 
 class Highest:
@@ -54,7 +82,9 @@ def brief(entry):
 
 
 class Verdict:
-    def __init__(self, entries):
+    def __init__(self, entries, outer=None):
+        """The record of a second cluster takes its episodes from the `outer` one."""
+        self.outer = outer
         self.tested, self.broken, self.slowest = collections.Counter(), collections.defaultdict(list), collections.defaultdict(float)
         self.kinds, streams = collections.defaultdict(list), collections.defaultdict(list)
         for entry in entries:
@@ -72,7 +102,8 @@ class Verdict:
         for e in self.kinds["left out"]:  # A wave leaves out a lost stream, which may have been recovered by the time that it is read.
             self.hold(41, any(e["stream"] in recovery["streams"] and recovery["t0"] < e["t1"] and e["t0"] < recovery["t1"] for recovery in self.kinds["recovery"]), e["text"], at=e["t1"])
         self.wall = self.kinds["begin"][0].get("wall", 0) if self.kinds["begin"] else 0
-        self.clocks_right_until = min((e["t0"] for e in self.kinds["clock"]), default=INFINITE)
+        self.clock_errors = self.find_clock_errors()
+        self.downtime = union(span for who, spans in self.absences.items() if who.startswith("n") for span in spans)
         self.streams = streams
         self.check_defaults()
         self.check_listings()
@@ -83,6 +114,15 @@ class Verdict:
         self.check_trials()
         for beside in self.kinds["tested"]:
             self.tested.update({int(promise): count for promise, count in beside["counts"].items()})
+
+    def find_clock_errors(self):
+        """From when, until when and by how many seconds a node's clock was wrong."""
+        errors, until = [], {}
+        for e in sorted(self.kinds["clock"], key=lambda e: -e["t0"]):
+            if e["seconds"] and e["who"].startswith("n"):
+                errors.append((e["t0"], until.get(e["who"], INFINITE) + CLOCK_SLACK, e["seconds"]))
+            until[e["who"]] = e["t0"]
+        return errors
 
     def check_trials(self):
         """A fault that must lose nothing is judged by the answers that followed it. If no read did, it shows nothing."""
@@ -146,7 +186,7 @@ class Verdict:
             self.tested[promise] += 1
             if not held:
                 time = at or evidence[0]["t0"]
-                episode = next((e["name"] for e in reversed(self.kinds["episode"]) if e["t0"] <= time), "start")
+                episode = next((e["name"] for e in reversed((self.outer or self).kinds["episode"]) if e["t0"] <= time), "start")
                 self.broken[promise].append((episode, what, time, evidence))
         return held
 
@@ -170,7 +210,7 @@ class Stream:
 
     def check(self):
         for step in (self.build_sequence, self.build_bounds, self.check_appends, self.check_reads, self.check_changes, self.check_tails, self.check_records, self.check_answers,
-                     self.check_times, self.check_existence, self.check_limits, self.check_metadata, self.check_copies):
+                     self.check_times, self.check_searches, self.check_existence, self.check_limits, self.check_metadata, self.check_copies):
             step()
 
     def shown(self):
@@ -313,10 +353,10 @@ class Stream:
                         self.hold(retry, max(e["next"], self.length.before(e["t0"])) <= base, "the retry of a stored append was told of a conflict with itself", e, *attempts[:3])
                         if not any(other["r"] == "unknown" or (other["r"] in MAYBE and other["t1"] > e["t0"]) for other in attempts):
                             self.hold(7, max(e["next"], self.length.before(e["t0"])) > base, "an append was stored after its last attempt had been told of a conflict", e, *attempts[:3])
-                else:
-                    self.verdict.tested[7] += 1
-                    if base is not None and expected is not None and e["r"] == "unknown" and e["t0"] > self.length.first_above(base):
-                        self.hold(9, PLACE_IS_GONE not in e.get("why", "") or self.may_be_gone(base, e["t1"]), "the retry of an append that was still stored was not recognised", e, attempts[0])
+                elif self.since[a] == INFINITE:
+                    self.hold(7, base is None, "an append was stored though every attempt was told that it was not", e)
+                elif base is not None and expected is not None and e["r"] == "unknown" and e["t0"] > self.length.first_above(base):
+                    self.hold(9, PLACE_IS_GONE not in e.get("why", "") or self.may_be_gone(base, e["t1"]), "the retry of an append that was still stored was not recognised", e, attempts[0])
         winners = collections.defaultdict(dict)
         for e in self.appends:
             if e["r"] == "ok" and place(e["exp"]) is not None:
@@ -365,8 +405,8 @@ class Stream:
                 self.hold(51, position >= self.length.before(time) - count, "more than max_count events were shown", entry, {"count": count})
             if 0 < age < NEVER:
                 stored = self.length.first_above(position)
-                unmeasured = sum(max(0, min(time, t1) - max(stored, t0)) for times in self.verdict.absences.values() for t0, t1 in times) if time - stored > age + 1 else 0
-                self.hold(51, time - stored <= age + 1 + SLACK + unmeasured, "an event outlived its age limit by over a second and the downtime of all servers", entry, {"age": age, "lived": round(time - stored, 2) if stored < time else 0, "down": round(unmeasured, 2)})
+                unmeasured = sum(max(0, min(time, t1) - max(stored, t0)) for t0, t1 in self.verdict.downtime) if time - stored > age + 1 else 0
+                self.hold(51, time - stored <= age + 1 + SLACK + unmeasured, "an event outlived its age limit by over a second and the time for which a node was down", entry, {"age": age, "lived": round(time - stored, 2) if stored < time else 0, "down": round(unmeasured, 2)})
 
     def check_changes(self):
         for e in self.changes:
@@ -385,11 +425,10 @@ class Stream:
                 self.hold(50, e["first"] >= least, "a deletion was answered, and kept what it was to take", e)
         for e, amount in self.cuts:
             if e["r"] == "unknown" and not self.may_apply:
-                self.verdict.tested[82] += 1
                 shown = self.floor.first_above(amount - 1)
                 if shown < INFINITE and not any(other is not e and cut >= amount and other["t0"] < shown for other, cut in self.cuts):
                     late = [later for later in self.kept if later["t0"] > e["t1"] and later["first"] < amount and later["r"] == "ok" and later["op"] not in ("get", "head")]
-                    self.hold(51, not late, "a deletion that ended unknown took effect after a later change had been answered without it", e, *late[-1:])
+                    self.hold((51, 82), not late, "a deletion that ended unknown took effect after a later change had been answered without it", e, *late[-1:])
         deleted = [e for e in self.history if e["r"] == "deleted"]
         for e in deleted:
             self.hold(53, any(order["t0"] < e["t1"] for order in self.for_good), "'deleted' is said of a stream that nobody deleted for good", e)
@@ -446,7 +485,10 @@ class Stream:
             self.hold(163, max(cuts, default=0) <= max((first for _, first in tail["told"]), default=0), "a tail was not told of a truncation", tail, {"truncated_before": max(cuts, default=0)})
 
     def silence(self, tail, position, until):
-        if tail.get("slow") or until - max(tail["opened"], self.length.first_above(position)) < 0.5:
+        waited = until - max(tail["opened"], self.length.first_above(position))
+        if tail.get("slow") or waited < 0:
+            return
+        if waited < 0.5:  # within every limit below
             return self.verdict.tested.update([21])
         owed = max(tail["opened"], self.length.first_above(max(position, self.reach(until))))
         if owed > until or self.verdict.absent(tail["via"], owed, until):
@@ -470,27 +512,31 @@ class Stream:
             self.hold(43, (first["nodes"], first["factor"], first["next"]) == (e["nodes"], e["factor"], e["next"]), "one epoch has two node lists", e, first)
 
     def check_times(self):
-        verdict, stamps = self.verdict, self.stamps
-        for position, stamp in stamps.items():
-            if position in self.at and (known := self.length.first_above(position)) < verdict.clocks_right_until and verdict.wall:
-                sent = self.since[self.at[position][0] // 64]
-                self.hold(18, stamp >= stamps.get(position - 1, 0) and sent - 0.1 < stamp / 1000 - verdict.wall < known + 0.1, "with right clocks, an event's time is not that of its append", self.at[position][1],
-                          {"position": position, "after_sending": stamp / 1000 - verdict.wall - sent, "after_previous": stamp - stamps.get(position - 1, 0)})
-        falls = min((position for position, stamp in stamps.items() if stamp < stamps.get(position - 1, 0)), default=INFINITE)
-        for e in self.reads + self.searches + self.tails:
-            if "time" not in e or not ("start" in e or e["r"] == "ok"):
+        """An event's time is what some node's clock showed between its sending and its first sight."""
+        verdict, stamps, by_wrong_clock = self.verdict, self.stamps, set()
+        for position, stamp in sorted(stamps.items()) if verdict.wall else ():
+            if position not in self.at:
                 continue
+            sent, known = self.since[self.at[position][0] // 64], self.length.first_above(position)
+            errors = [seconds for t0, t1, seconds in verdict.clock_errors if t0 < known and sent < t1]
+            fitting = [seconds for seconds in (0, *errors) if sent - CLOCK_SLACK < stamp / 1000 - verdict.wall - seconds < known + CLOCK_SLACK]
+            if any(fitting):
+                by_wrong_clock.add(position)
+            may_fall = position in by_wrong_clock or position - 1 in by_wrong_clock
+            self.hold(18, fitting and (may_fall or stamp >= stamps.get(position - 1, 0)), "an event's time is not what a node's clock showed during its append", self.at[position][1],
+                      {"position": position, "after_sending": stamp / 1000 - verdict.wall - sent, "after_previous": stamp - stamps.get(position - 1, 0)})
+
+    def check_searches(self):
+        searches = [e for e in self.reads + self.searches + self.tails if "time" in e and ("start" in e or e["r"] == "ok")]
+        stamps, times = self.stamps, searches and Times(self.stamps)
+        for e in searches:
             time, known, reach = e["time"], self.length.before(e["t0"]), self.reach(e["t1"])
-            if e["t1"] > verdict.clocks_right_until and (falls < self.longest(e["t1"]) or reach):
-                continue
             start = e["start"] if "start" in e else e["ev"][0][0] if e["ev"] else None
             if e.get("back"):
-                following = reach if start is None else start + 1
                 self.hold(109, start is None or stamps[start] <= time, "a backward read from a time starts at a later event", e)
-                self.hold(109, following >= known or following < reach or stamps.get(following, INFINITE) > time, "a backward read from a time leaves out an event that is not later", e)
+                self.hold(109, times.extremes(reach if start is None else max(reach, start + 1), known)[0] > time, "a backward read from a time leaves out an event that is not later", e)
                 continue
-            previous = (known if start is None else start) - 1
-            self.hold(109, previous < reach or stamps.get(previous, 0) < time, "a start from a time leaves out an event that is not earlier", e)
+            self.hold(109, times.extremes(reach, known if start is None else start)[1] < time, "a start from a time leaves out an event that is not earlier", e)
             if start is not None and stamps.get(start, INFINITE) < time:
                 self.hold(109, e["t"] != "read" and start >= known, f"a {e['t']} from a time starts at an earlier event", e, {"earlier_by_millis": time - stamps[start]})
 
@@ -603,8 +649,7 @@ class Stream:
             reach = max(self.reach(e["t1"]), self.taken(e["read"], e["age"], 0) if e.get("age") else 0)
             self.hold((*promises, 14), [event[0] for event in events] == list(range(first, end)), f"a stream in the {e['via']} has a gap", e)
             self.hold(promises, end >= known, f"the {e['via']} lacks the last acknowledged events", e, {"known_length": known})
-            if e["t1"] < self.verdict.clocks_right_until or not e.get("age"):
-                self.hold(promises, first <= reach, f"the {e['via']} lacks events that nobody deleted", e, {"deleted_at_most": reach})
+            self.hold(promises, first <= reach, f"the {e['via']} lacks events that nobody deleted", e, {"deleted_at_most": reach})
             for _, key, _ in e.get("unconfirmed", ()):
                 self.hold((7, 93), self.since.get(key // 64, INFINITE) < e["t1"], "the salvage has an append that was told that it had no effect", e)
             last = self.attempts.get(events[-1][1] // 64) if events else None
@@ -626,6 +671,8 @@ class Stream:
     def check_answers(self):
         verdict, moving = self.verdict, not self.name.startswith(("steady", "quiet", "keep"))
         for e in self.history:
+            if "abandoned" in e:
+                continue
             self.hold(35, (e["r"] in ALLOWED[e["t"]] or (e.get("mixed") and e["r"] == "invalid")) and not e.get("no_ids"), f"a valid {e['t']} got the answer '{e['r']}'", e)
             if e["r"] == "lost" and not self.is_beyond_a_recovered_end(e):
                 self.hold(26, any(self.name in loss["streams"] and loss["t0"] < e["t1"] and e["t0"] < loss["t1"] for loss in verdict.kinds["loss"]),

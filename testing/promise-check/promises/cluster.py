@@ -4,6 +4,7 @@ import asyncio, collections, json, mmap, os, shutil, signal, ssl, struct, subpro
 HERE = os.path.dirname(os.path.abspath(__file__))
 now = time.monotonic
 CONTROLS = ("clock_seconds", "flush_millis", "flush_stalls", "flush_fails", "undo")
+UNSHARE = ["unshare", *([] if os.getuid() == 0 else ["-r"]), "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 Write = collections.namedtuple("Write", "serial offset size_before length old")
 
 
@@ -11,24 +12,31 @@ class SetUpFailed(Exception):
     """The harness could not do what it meant to. It says nothing about the system."""
 
 
-def isolate():
-    """Runs this program again in namespaces of its own. Every process, mount and link that it makes ends with it."""
-    if os.environ.get("PROMISES_ISOLATED"):
-        return
-    unshare = ["unshare", *([] if os.getuid() == 0 else ["-r"]), "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+class MissedItsMoment(SetUpFailed):
+    """By chance, a fault did not bring about the state that its episode is to examine."""
+
+
+def prepare():
+    """Builds and installs what a run needs, while there is still a network. Exits 2 if it cannot."""
     if missing := [tool for tool in ("unshare", "nsenter", "ip", "nft", "gcc", "node", "npm") if not shutil.which(tool)]:
         print("set-up failed: needs", *missing)
         sys.exit(2)
-    if subprocess.run([*unshare, "true"]).returncode:
+    if subprocess.run([*UNSHARE, "true"]).returncode:
         print("set-up failed: cannot make namespaces; run as root")
         sys.exit(2)
-    if subprocess.run([launcher(), "classpath"], stdout=subprocess.DEVNULL).returncode:  # builds, while there is still a network
+    if subprocess.run([launcher(), "classpath"], stdout=subprocess.DEVNULL).returncode:
         sys.exit(2)
     for folder in (os.path.dirname(HERE), "examples"):
         if not os.path.exists(f"{folder}/node_modules") and subprocess.run(["npm", "install", "--silent", "--no-package-lock"], cwd=folder).returncode:
             print("set-up failed: cannot install the KurrentDB client")
             sys.exit(2)
-    os.execvpe("unshare", [*unshare, sys.executable, "-B", *sys.argv], os.environ | {"PROMISES_ISOLATED": "1"})
+
+
+def isolate():
+    """Runs this program again in namespaces of its own. Every process, mount and link that it makes ends with it."""
+    if not os.environ.get("PROMISES_ISOLATED"):
+        prepare()
+        os.execvpe("unshare", [*UNSHARE, sys.executable, "-B", *sys.argv], os.environ | {"PROMISES_ISOLATED": "1"})
 
 
 def launcher():
@@ -128,6 +136,11 @@ class Server(Host):
         self.memory, self.heap_mib, self.log_start = f"{self.disk}.shm", 600, 0  # the first is its machine's /dev/shm
         self.data, self.child, self.may_exit, self.idle, self.absence = f"{self.disk}/data", None, False, [], None
 
+    async def filter(self, *rules, replace=False):
+        began = now()
+        await super().filter(*rules, replace=replace)
+        self.cluster.record(t="filter", who=self.name, rules=len(self.rules), t0=began, t1=now())
+
     async def install(self):
         await self.plug_in()
         os.makedirs(self.disk)
@@ -138,8 +151,8 @@ class Server(Host):
             self.control = mmap.mmap(file.fileno(), 0)
 
     def set(self, **values):
-        if values.get("clock_seconds"):
-            self.cluster.record(t="clock", t0=now())
+        if "clock_seconds" in values:
+            self.cluster.record(t="clock", who=self.name, seconds=values["clock_seconds"], t0=now())
         for name, value in values.items():
             struct.pack_into("q", self.control, 8 * CONTROLS.index(name), int(value))
         self.cluster.say(f"{self}: {values}")
@@ -159,6 +172,7 @@ class Server(Host):
         if c.rebooting:
             self.reboot()
         c.say(f"start {self}", *flags)
+        c.record(t="start", who=self.name, t0=now())
         self.leave()
         self.still_since = None
         flags += ("--zone", self.zone, "--loops", str(1 + int(self.name[1:]) % 2), "--no-warm-up") if self.kind == "node" else ()
@@ -341,7 +355,7 @@ class Cluster:
         first_address = 10 if not beside else 209 if beside.beside else 109
         self.members = [Server(self, f"r{i + 1}", first_address + i) for i in range(members)]
         self.nodes = [Server(self, f"n{i + 1}", first_address + 11 + i) for i in range(nodes)]
-        self.servers, self.java_host = self.members + self.nodes, Host("java", 2)
+        self.servers, self.java_host = self.members + self.nodes, beside.java_host if beside else Host("java", 2)
         self.named = {server.name: server for server in self.servers}
         self.release, self.java_options = launcher(), f"-XX:-UsePerfData -Djava.io.tmpdir={directory}/disks"
         self.newest = True  # whether every server has always run this build, and so takes its newest requests
@@ -402,15 +416,15 @@ class Cluster:
             raise SetUpFailed("the cluster did not start")
         if self.certs:
             self.token = (await self.new_token("admin", "--admin", ""))["token"]
-        if not await self.until(self.healthy, 60):
+        if self.nodes and not await self.until(self.healthy, 60):
             raise SetUpFailed("the cluster did not become healthy")
 
     async def down(self):
         """The record stays open."""
         if not os.path.ismount(f"{self.dir}/disks"):
             return
+        await asyncio.gather(*(server.stop() for server in self.servers))
         for server in self.servers:
-            await server.stop()
             await server.unplug()
         await sh("umount", "-lR", f"{self.dir}/disks")
 

@@ -1,16 +1,23 @@
 """The operator, who keeps waves running, and the faults. Each episode starts from a healthy cluster."""
-import asyncio, collections, contextlib, os, shutil, traceback, uuid
+import asyncio, contextlib, os, shutil, uuid
 from asyncio import gather, sleep
 from cluster import Cluster, SetUpFailed, now, sh
 from load import Load, path
+from scopes import task_scope
 
-EPISODES, CARVE_OUTS = {}, []
+EPISODES, CARVE_OUTS, STANDALONE = {}, [], set()
 MAX_DESCRIBED = 100  # of one group at once. Only the cold streams are more
 
 
 def episode(play):
     EPISODES[play.__name__] = play
     return play
+
+
+def standalone(play):
+    """An episode that starts every cluster that it needs. Its operator's own cluster has no servers."""
+    STANDALONE.add(play.__name__)
+    return episode(play)
 
 
 def carve_out(play):
@@ -170,19 +177,6 @@ class Operator:
         self.id_may_change.clear()
         return True
 
-    async def play(self, name):
-        self.name, self.calm_since = name, float("inf")
-        self.c.record(t="episode", name=name, t0=now())
-        self.c.say(name, loud=True)
-        try:
-            await EPISODES[name](self)
-        except Exception as failure:
-            self.c.record(t="harness", t0=now(), text=f"{name}: {failure if isinstance(failure, SetUpFailed) else traceback.format_exc()}")
-            self.c.say(f"  could not be played: {failure!r}", loud=True)
-        sound = await self.settle()
-        self.c.rebooting = False
-        return sound
-
     # What episodes are made of
 
     @contextlib.asynccontextmanager
@@ -209,8 +203,11 @@ class Operator:
                 await c.secure()
             try:
                 await c.up()
-                yield Operator(c, clients(c, self.random, 0, 0), self.random)
+                async with task_scope():  # or they would ask the next cluster at these addresses
+                    yield Operator(c, clients(c, self.random, 0, 0), self.random)
             finally:
+                for server in c.servers:
+                    server.arrive()
                 await c.down()
                 c.file.close()
 

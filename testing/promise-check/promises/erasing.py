@@ -3,7 +3,7 @@ import asyncio, collections, ctypes, datetime, itertools, json, os, re, shutil, 
 from asyncio import gather, sleep
 from chaos import after, faults, repeated
 from cluster import SetUpFailed, now
-from episodes import episode
+from episodes import standalone
 from load import GRPC, outcome, path, seen
 
 ERASURE, FOREIGN = -2, -1  # as load.seen gives them
@@ -11,10 +11,9 @@ FIRST_APPEND, KEY_IN_A_FILE = 77_700_000_000_000 // 64, re.compile(rb"77700\d{9}
 GROUPS = ("fixed", "moving", "single")  # at factor 3, in one wave after another, and at factor 1
 
 
-@episode
+@standalone
 async def erasures_through_faults(first, seconds=60):
     async with first.aside(nodes=4, members=3) as o:
-        o.c.java_host = first.c.java_host
         run = Erasing(o)
         try:
             await run.set_up()
@@ -24,7 +23,7 @@ async def erasures_through_faults(first, seconds=60):
             await run.save_and_restore()
             await run.wipe_and_search(must_end=True)
         finally:
-            run.end()
+            await run.end()
 
 
 async def harm(o, run, seconds):
@@ -73,11 +72,8 @@ class Erasing:
         self.going = load.tailing = False
         await asyncio.wait(background + clients, timeout=150)
 
-    def end(self):
-        for task in list(self.load.tasks):
-            task.cancel()
-        for driver in (self.load.java, self.load.kurrent):
-            driver.kill()
+    async def end(self):
+        await self.load.disconnect()
         self.c.file.flush()
         judge([json.loads(line) for line in open(self.c.file.name)], self.c.beside)
 
@@ -114,13 +110,15 @@ class Erasing:
         positions = sorted({max(0, end - 1 - int(random.choice((5, 30, end)) * random.random())) for _ in range(random.choice((1, 1, 3, 8)))})
         positions += [end + 10**6] * (random.random() < 0.05)
         self.named |= {(stream, position) for position in positions}
-        if via == "java":
-            word, rest = await self.load.call("erase", stream, ",".join(map(str, positions)))
-            answer = {"r": word, "at": int(rest)} if word == "ok" else {"r": word, "why": rest}
-        else:
-            status, reply = await self.c.named[via].http("POST", path(stream, "/erase"), {"positions": positions})
-            answer = outcome(status, reply) | {"at": reply.get("position")}
-        self.c.record(t="erase", s=stream, positions=positions, via=via, t0=began, t1=now(), **answer)
+        entry = {"t": "erase", "s": stream, "positions": positions, "via": via, "t0": began}
+        with self.load.unknown_if_cancelled(entry):
+            if via == "java":
+                word, rest = await self.load.call("erase", stream, ",".join(map(str, positions)))
+                answer = {"r": word, "at": int(rest)} if word == "ok" else {"r": word, "why": rest}
+            else:
+                status, reply = await self.c.named[via].http("POST", path(stream, "/erase"), {"positions": positions})
+                answer = outcome(status, reply) | {"at": reply.get("position")}
+        self.c.record(**entry, t1=now(), **answer)
         if answer["r"] == "ok":
             for position in positions:
                 self.erased_at.setdefault((stream, position), time.time())

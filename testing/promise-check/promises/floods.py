@@ -3,7 +3,7 @@ import asyncio, contextlib, shutil, subprocess
 from asyncio import gather, sleep
 from chaos import one_fault
 from cluster import HERE, SetUpFailed, find_java, launcher, now, run, sh
-from episodes import episode
+from episodes import standalone
 from takeovers import counted
 
 SECONDS = 90
@@ -12,7 +12,7 @@ SECONDS = 90
 @contextlib.asynccontextmanager
 async def flooded(o, rate, mean_bytes, random_one_in=2):
     """Flood.java judges its own answers. Its streams are at factor 3, at factor 1, or in one wave after another. Yields the way to its input."""
-    c, flooding, counts, others, waving = o.c, True, {}, [], None
+    c, flooding, counts, others = o.c, True, {}, []
     o.ids, o.rules = {node: (await c.listed(node)).get("id") for node in c.nodes}, asyncio.Lock()
     flood = await asyncio.create_subprocess_exec(*c.java_host.enter, find_java(), "-Xmx1500m", *c.java_options.split(), "-cp", (await sh(launcher(), "classpath")).strip(),
                                                  f"{HERE}/Flood.java", c.addresses(c.nodes), *map(str, (rate, mean_bytes, random_one_in)),
@@ -53,8 +53,6 @@ async def flooded(o, rate, mean_bytes, random_one_in=2):
         (c.beside or c).record(t="tested", counts=counts)
         c.say("flood:", ", ".join(others), loud=True)
     finally:
-        if waving:
-            waving.cancel()  # or it would ask the next cluster at these addresses
         if flood.returncode is None:
             flood.kill()
 
@@ -113,15 +111,13 @@ async def many_bytes(o):
                 return
 
 
-@episode
+@standalone
 async def flood_of_ids(first):
     async with first.aside(nodes=4, heap_mib=1200) as o:
-        o.c.java_host = first.c.java_host
         await many_ids(o)
 
 
-@episode
+@standalone
 async def flood_of_bytes(first):
     async with first.aside(nodes=4, heap_mib=1200) as o:
-        o.c.java_host = first.c.java_host
         await many_bytes(o)

@@ -3,7 +3,7 @@ import asyncio, collections, copy, itertools, json, math, os, signal, subprocess
 from asyncio import gather, sleep
 from chaos import after, faults
 from cluster import SetUpFailed, launcher, now
-from episodes import episode
+from episodes import standalone
 from erasing import ERASURE, FOREIGN, GROUPS, Erasing
 from load import seen
 
@@ -11,10 +11,9 @@ PROMISE, PREFIX = 156, "follow/"
 CATCH_UP_SECONDS = 60  # the guide gives half a minute for a notice, and twelve seconds for a dead worker's partitions
 
 
-@episode
+@standalone
 async def feed_through_faults(first, seconds=45):
     async with first.aside(nodes=4, members=3) as o:
-        o.c.java_host = first.c.java_host
         run = Following(o)
         try:
             await run.set_up()
@@ -85,12 +84,10 @@ class Following(Erasing):
             return [json.loads(line) for line in file]
 
     async def end(self):
-        for task in list(self.load.tasks):
-            task.cancel()
+        await self.load.disconnect()
         for worker in self.workers:
             self.stop(worker, signal.SIGKILL)
         await gather(*self.readers)
-        self.load.java.kill()
 
     # The workers
 

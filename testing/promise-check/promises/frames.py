@@ -1,7 +1,7 @@
 """The native port, spoken to by hand: bad frames, and a newcomer at a port that is full."""
 import asyncio, struct
 from asyncio import ensure_future, sleep
-from episodes import episode
+from episodes import standalone
 from limits import flood
 
 PROMISE = 132
@@ -37,7 +37,7 @@ async def last_words(reader, seconds):
         return None
 
 
-@episode
+@standalone
 async def bad_frames_and_a_full_port(o):
     async with o.aside(heap_mib=256) as o:
         node, stream = o.node(), await o.own_stream(3, recorded=False)

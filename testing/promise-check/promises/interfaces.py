@@ -3,7 +3,7 @@ import base64, glob, os, re, shutil
 from asyncio import gather, sleep
 from busy import recorded_aside
 from cluster import SetUpFailed, launcher, run
-from episodes import episode
+from episodes import episode, standalone
 from load import path
 
 
@@ -70,11 +70,10 @@ async def kurrent_statuses(o):
     o.finding(53, await o.get(stream) == "deleted", "a stream with a tombstone is not 'deleted' over HTTP")
 
 
-@episode
-async def strange_cluster(o):
-    main = o.c
-    async with o.aside(nodes=1) as o:
-        c, [node], [member] = o.c, o.c.nodes, o.c.members
+@standalone
+async def strange_cluster(first):
+    async with first.aside() as stranger, stranger.aside(nodes=1) as o:
+        main, c, [node], [member] = stranger.c, o.c, o.c.nodes, o.c.members
         await o.post("s", "base")
 
         def second(kind, directory, registry, seconds=20):
@@ -97,7 +96,7 @@ async def strange_cluster(o):
         o.finding(61, not await member.serving(8), "a registry was made without --create")
 
 
-@episode
+@standalone
 async def readme(o):
     """Its commands run as they are written, but for the directory. The client has been installed beforehand, while there was a network."""
     tour = re.search(r"\n## In five minutes\n(.*?)\n## ", open("README.md").read(), re.S)[1]
@@ -125,7 +124,7 @@ async def readme(o):
     o.finding(62, not other, f"not written in Java: {other[:3]}")
 
 
-@episode
+@standalone
 async def changes_that_race_or_lack_the_registry(first):
     async with recorded_aside(first) as o:
         c, load, [member] = o.c, o.load, o.c.members

@@ -1,11 +1,13 @@
 """The clients. They record what they sent and what they got, and judge nothing but the bytes of an event."""
-import asyncio, collections, datetime, itertools, json, subprocess, urllib.parse, uuid
+import asyncio, collections, contextlib, contextvars, datetime, itertools, json, subprocess, urllib.parse, uuid
 from cluster import HERE, find_java, launcher, now, read_body, read_head, sh
+from scopes import cancel
 
 ERRORS = {(400, "malformed"): "invalid", (404, "no_such_stream"): "no_such_stream", (409, "wrong_position"): "conflict", (409, "wrong_epoch"): "wrong_epoch", (409, "wrong_version"): "wrong_version", (410, "lost"): "lost",
           (410, "deleted"): "deleted", (503, "refused"): "refused", (504, "unknown"): "unknown"}
 STATUSES = {error: status for status, error in ERRORS}
 BATCHED_BYTES, MOST_IN_A_BATCH = 8000, 30
+IN_DOUBT_SECONDS = 15  # for which a client or a node may go on with a call that nobody waits for
 GRPC = "grpc:"  # before a node's name, where a way to ask is wanted
 
 
@@ -57,7 +59,8 @@ class Load:
         self.numbers, self.calls, self.listeners, self.tasks = itertools.count(1), itertools.count(1), {}, set()
         self.recent, self.conditional = collections.deque(maxlen=20000), []
         self.sending = self.tailing = self.creating = True
-        self.busy, self.batches = collections.Counter(), {}
+        self.busy, self.batches, self.drivers = collections.Counter(), {}, []
+        self.context = contextvars.copy_context()  # so that its tasks do not end with an episode that began them
 
     def spawn(self, work, kind="other"):
         def ended(task):
@@ -65,7 +68,7 @@ class Load:
             self.busy[kind] -= 1
             if not task.cancelled() and task.exception():
                 self.cluster.record(t="harness", t0=now(), text=f"{kind}: {task.exception()!r}")
-        task = asyncio.ensure_future(work)
+        task = self.context.copy().run(asyncio.ensure_future, work)
         self.tasks.add(task)
         self.busy[kind] += 1
         task.add_done_callback(ended)
@@ -91,7 +94,14 @@ class Load:
         node = self.cluster.named[via]
         self.kurrent.stdin.write((json.dumps([number, f"{node.ip}:{self.cluster.port + 1}", node.child.pid, *words]) + "\n").encode())
 
+    async def disconnect(self):
+        await cancel(self.tasks)
+        while self.drivers:
+            with contextlib.suppress(ProcessLookupError):
+                self.drivers.pop().kill()
+
     async def listen(self, driver):
+        self.drivers.append(driver)
         while line := await driver.stdout.readline():
             number, word, rest = line.decode().rstrip("\n").split(" ", 2)
             if listener := self.listeners.get(int(number)):
@@ -125,11 +135,32 @@ class Load:
         nodes = [node.name for node in self.cluster.nodes if node.running and (not node.absence or self.random.random() < 0.2)]
         return self.random.choice(nodes) if nodes and self.random.random() < 0.5 else "java"
 
+    @contextlib.contextmanager
+    def unknown_if_cancelled(self, entry):
+        """A call that nobody waits for may still take effect, so the record must have it."""
+        try:
+            yield
+        except asyncio.CancelledError:
+            self.cluster.record(**entry | {"r": "unknown", "abandoned": True, "t1": now() + IN_DOUBT_SECONDS})
+            raise
+
     async def request(self, entry, words, method, url, body=None, timeout=6):
         """Makes one call and records it."""
         entry["t0"] = now()
         if entry["via"].startswith(GRPC):
             entry |= {"via": entry["via"].removeprefix(GRPC), "api": "grpc"}
+        with self.unknown_if_cancelled(entry):
+            await self.send_request(entry, words, method, url, body, timeout)
+        entry["t1"] = now()
+        self.cluster.record(**entry)
+        stream = entry["s"]
+        self.end[stream] = max(self.end[stream], entry.get("next", 0))
+        if entry["r"] == "deleted":
+            self.gone.add(stream)
+        return entry
+
+    async def send_request(self, entry, words, method, url, body, timeout):
+        """Adds the answer to the entry."""
         if entry["via"] == "java" or "api" in entry:
             word, rest = await self.call(*words, grpc="api" in entry and entry["via"])
             entry |= {"r": "unknown", "wire": word} if word == "broken" else {"r": word}
@@ -155,13 +186,6 @@ class Load:
                 entry |= {"ev": [seen(stored) for stored in reply["events"]], "more": reply.get("more", False)}
             if status == 504 and entry["t"] == "append" and reply.get("ids") != [sent["id"] for sent in body["events"]]:
                 entry["no_ids"] = True
-        entry["t1"] = now()
-        self.cluster.record(**entry)
-        stream = entry["s"]
-        self.end[stream] = max(self.end[stream], entry.get("next", 0))
-        if entry["r"] == "deleted":
-            self.gone.add(stream)
-        return entry
 
     async def in_a_batch(self, node, append):
         """Sends it with those that come for that node within 50 ms, and gives what it would have been answered alone."""

@@ -2,7 +2,7 @@
 import glob, os, shutil, uuid
 from asyncio import ensure_future, gather, sleep
 from cluster import Server, SetUpFailed, now, sh
-from episodes import CARVE_OUTS, EPISODES, carve_out, episode
+from episodes import CARVE_OUTS, EPISODES, carve_out, episode, standalone
 from load import path
 from waits import WAIT_ENDS_SECONDS
 
@@ -96,7 +96,7 @@ async def twin_of(node):
     return twin
 
 
-@episode
+@standalone
 async def copy_of_a_running_node(o):
     async with o.aside() as o:
         node = o.node()
@@ -119,6 +119,7 @@ async def copy_of_a_running_node(o):
 
 
 @carve_out
+@standalone
 async def copy_of_a_lone_node(o):
     async with o.aside(nodes=1) as o:
         [node] = o.c.nodes
@@ -136,6 +137,7 @@ async def copy_of_a_lone_node(o):
 
 
 @carve_out
+@standalone
 async def lone_node_without_the_registry(o):
     async with o.aside(nodes=1) as o:
         await o.post("s", "base")
@@ -145,7 +147,7 @@ async def lone_node_without_the_registry(o):
         o.finding(29, (await o.post("s", "last", WAIT_ENDS_SECONDS))[0] == 200, f"a cluster of one node took no append for {WAIT_ENDS_SECONDS} s after the registry was back")
 
 
-@episode
+@standalone
 async def two_old_disks_of_five(o):
     """An event is on three disks. Two of those are put back to before it, and the third is out of reach."""
     async with o.aside(nodes=5) as o:
@@ -192,7 +194,7 @@ async def long_absent_node_returns_without_the_registry(o):
     o.finding(29, (await o.load.insist(o.load.new(stream), WAIT_ENDS_SECONDS, absent.name))["r"] == "ok", f"{stream} took no append for {WAIT_ENDS_SECONDS} s after the registry was back")
 
 
-@episode
+@standalone
 async def owner_reboots_with_its_witness(o):
     async with o.aside(nodes=2) as o:
         owner, witness = o.c.nodes
@@ -261,7 +263,7 @@ async def registry_member_is_damaged(o):
     shutil.rmtree(await member.swap_disk())
 
 
-@episode
+@standalone
 async def whole_registry_is_put_back(o):
     async with o.aside() as o:
         c, [member] = o.c, o.c.members
@@ -305,6 +307,7 @@ async def one_clock_is_days_out(o):
 
 
 @carve_out
+@standalone
 async def most_clocks_are_wrong(o):
     async with o.aside() as o:
         stream = await o.own_stream(3, recorded=False)

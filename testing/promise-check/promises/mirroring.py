@@ -5,7 +5,7 @@ from backups import read_as_saved
 from busy import busy_aside, come_to_rest, drivers
 from chaos import after, faults, listed, repeated, whole
 from cluster import Host, SetUpFailed, launcher, now
-from episodes import episode
+from episodes import standalone
 from erasing import Erasing, keys_in_files
 from load import path, seen
 from wider import WiderLoad
@@ -77,7 +77,7 @@ async def mirrored(source):
     if (enabled := await source.c.command("feed", "enable"))[0] != 0:
         raise SetUpFailed(f"no feed: {enabled}")
     rates = source.load.rate, source.load.hot_rate
-    async with source.aside(clients=WiderLoad) as standby, drivers(source, standby):
+    async with source.aside(clients=WiderLoad) as standby, drivers(standby):
         source.load.rate, source.load.hot_rate = rates
         standby.ids = {node: (await standby.c.listed(node)).get("id") for node in standby.c.nodes}
         mirror = Mirror(source, standby)
@@ -114,7 +114,7 @@ async def keep_reading(mirror):
             c.record(t="read", s=stream, via="java", saved=(169,), limit=20, back=True, t0=c.began, t1=now(), r="ok", ev=[*map(seen, reply["events"])], more=reply.get("more"), **{"from": None})
 
 
-@episode
+@standalone
 async def mirror_catches_up_and_is_promoted(first):
     """The source is then lost under load. One mirror is frozen until after the promotion, and the source is back by then."""
     async with busy_aside(first, clients=WiderLoad) as o, mirrored(o) as mirror:
@@ -164,7 +164,7 @@ async def mirror_catches_up_and_is_promoted(first):
         o.finding(170, "too early" not in await standby.get("steady/0"), "an append that the standby had refused is stored")
 
 
-@episode
+@standalone
 async def mirror_equals_its_source(first):
     """Once the load has ended. Streams with an age limit differ by the moment at which they are read, so only their ends and limits are compared."""
     async with busy_aside(first, clients=WiderLoad) as o, mirrored(o) as mirror:
@@ -182,10 +182,9 @@ async def mirror_equals_its_source(first):
                 o.finding(169, not differs, f"the mirror has caught up, and {name} differs from its source: {json.dumps(differs)}")
 
 
-@episode
+@standalone
 async def mirror_applies_erasures(first):
     async with first.aside(members=3, clients=WiderLoad) as o:
-        o.c.java_host = first.c.java_host
         run = Erasing(o)
         try:
             await run.set_up()
@@ -197,7 +196,7 @@ async def mirror_applies_erasures(first):
                 if await mirror.catches_up():
                     await compare_erased(o, run, mirror.standby)
         finally:
-            run.end()
+            await run.end()
 
 
 async def compare_erased(o, run, standby):

@@ -1,8 +1,8 @@
 """An operator's commands at bad moments, and what the console, the metrics and the logs then say."""
 import glob, random, re, shutil, string, uuid
 from asyncio import ensure_future, gather, sleep
-from cluster import HERE, SetUpFailed, now, run
-from episodes import carve_out, episode
+from cluster import HERE, MissedItsMoment, SetUpFailed, now, run
+from episodes import carve_out, episode, standalone
 from load import path
 from waits import WAIT_ENDS_SECONDS
 
@@ -35,7 +35,7 @@ async def shrink_onto_a_damaged_copy(o):
                 file.seek(at)
                 flipped += file.write(b"!")
     if not flipped:
-        raise SetUpFailed("the stream's history is in no table")
+        raise MissedItsMoment("the stream's history is in no table")
     await o.restart(node)
     await o.wave(stream.removesuffix("/s"), 1, [node])
     await node.stop()
@@ -45,7 +45,7 @@ async def shrink_onto_a_damaged_copy(o):
     o.finding(1, events == whole, f"{stream} lost events in a move")
 
 
-@episode
+@standalone
 async def needed_disk_is_given_up(o):
     """An event is on two disks of three, and both nodes are dead. Neither may be retired without force, or replaced."""
     async with o.aside() as o:
@@ -69,6 +69,7 @@ async def needed_disk_is_given_up(o):
 
 
 @carve_out
+@standalone
 async def tail_resumes_after_a_recovery(o):
     """The stream is recovered from a backup that lacks events which the subscriber was given, and grows past them."""
     async with o.aside() as o:
@@ -166,7 +167,7 @@ async def metrics(node, url="/metrics/cluster"):
     return {name: float(value) for name, value in re.findall(r"^streamlift_(\S+) (\S+)$", text or "", re.M)}
 
 
-@episode
+@standalone
 async def monitoring(o):
     async with o.aside() as o:
         c, (watcher, victim, _) = o.c, o.c.nodes

@@ -1,7 +1,7 @@
 """The faults that an operator meets in an ordinary year: zones and sites without power, cold starts, rolling updates and new addresses."""
 from asyncio import ensure_future, gather, sleep
 from cluster import sh
-from episodes import episode
+from episodes import episode, standalone
 from load import path
 
 VOUCH_TAKES_EFFECT_SECONDS = 5
@@ -129,7 +129,7 @@ async def node_returns_at_another_address(o):
     await restart_at(o, node, home)
 
 
-@episode
+@standalone
 async def cold_start_of_one_node_first(o):
     """It starts before the registry, whose members follow one by one. Streams that were created in the last moment, on any node, must never be denied."""
     async with o.aside(members=3) as o:

@@ -3,8 +3,8 @@ import os, uuid
 from asyncio import gather
 from busy import drivers
 from chaos import after
-from cluster import SetUpFailed
-from episodes import episode
+from cluster import MissedItsMoment, SetUpFailed
+from episodes import standalone
 from ledger import Ledger, tail
 from load import path
 
@@ -35,7 +35,7 @@ async def check_command(o, ledger, file):
             o.finding(152, right, f"`tail --checkpoint` after position {position} of {stream} exits {code}: {str(lines)[:200]}")
 
 
-@episode
+@standalone
 async def checked_tails_after_a_recovery(first):
     async with first.aside() as o:
         c, node, ledger = o.c, o.node(), Ledger(o, [f"p/{i}" for i in range(12)])
@@ -84,7 +84,7 @@ async def break_off_a_restore(o, ledger, saved, folder):
     held = await ledger.histories()
     unfinished = [stream for stream, events in held.items() if (await c.ask("GET", path(stream)))[0] == 200 and len(events or ()) < len(saved[stream])]
     if not unfinished:
-        raise SetUpFailed("the restore left no stream unfinished")
+        raise MissedItsMoment("the restore left no stream unfinished")
 
     async def try_to_append(stream):
         for expected in (None, len(held[stream] or ())):
@@ -102,7 +102,7 @@ async def break_off_a_restore(o, ledger, saved, folder):
 async def restore_in_two_runs(first, given_up):
     folder = f"{first.c.dir}/positions-{next(first.load.numbers)}"
     ledger, saved = await back_up_and_go_on(first, folder)
-    async with first.aside() as o, drivers(first, o):
+    async with first.aside() as o, drivers(o):
         unfinished = await break_off_a_restore(o, ledger, saved, folder)
         if given_up:
             code, _ = await o.c.command("stream", "confirm-reset", "--all")
@@ -115,11 +115,11 @@ async def restore_in_two_runs(first, given_up):
             await check_command(o, ledger, f"{o.c.dir}/checkpoint")
 
 
-@episode
+@standalone
 async def checked_tails_after_a_restore(o):
     await restore_in_two_runs(o, given_up=False)
 
 
-@episode
+@standalone
 async def restore_is_given_up(o):
     await restore_in_two_runs(o, given_up=True)

@@ -3,7 +3,7 @@ import shutil
 from asyncio import gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import now
-from episodes import episode
+from episodes import standalone
 
 PROMISE = 1, 165
 
@@ -52,10 +52,7 @@ async def rebuild_in_mid_wave(first, how):
         if not await lose_and_rebuild(o, how):
             return
         o.c.trial(165)
-        for task in list(load.tasks):
-            task.cancel()
-        for driver in (load.java, load.kurrent):
-            driver.kill()
+        await load.disconnect()
         await load.connect()
         await load.connect_kurrent()
         o.waving = load.sending = load.tailing = True
@@ -65,16 +62,16 @@ async def rebuild_in_mid_wave(first, how):
         await gather(*map(load.read_back, list(load.created)))
 
 
-@episode
+@standalone
 async def rebuild_after_a_stop(first):
     await rebuild_in_mid_wave(first, "TERM")
 
 
-@episode
+@standalone
 async def rebuild_after_a_kill(first):
     await rebuild_in_mid_wave(first, "KILL")
 
 
-@episode
+@standalone
 async def rebuild_after_a_power_cut(first):
     await rebuild_in_mid_wave(first, "power")

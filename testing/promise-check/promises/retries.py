@@ -2,7 +2,7 @@
 import itertools, uuid
 from asyncio import ensure_future, gather, sleep
 from cluster import now
-from episodes import episode
+from episodes import standalone
 from load import path
 
 RETRY_SECONDS = 118
@@ -47,7 +47,7 @@ async def retry_what_has_gone(o):
         await gather(*(retry(when, *append) for append in appends))
 
 
-@episode
+@standalone
 async def retries_of_events_that_have_gone(first):
     async with first.aside() as o:
         await retry_what_has_gone(o)

@@ -2,7 +2,7 @@
 import asyncio, contextlib, ssl
 from asyncio import ensure_future, gather, sleep
 from cluster import launcher, now, read_head, run
-from episodes import carve_out, episode
+from episodes import carve_out, episode, standalone
 from load import path
 from operating import page
 
@@ -26,7 +26,7 @@ async def answer_in_the_clear(server, port):
     return b""
 
 
-@episode
+@standalone
 async def secured_cluster(o):
     async with o.aside(secure=True) as o:
         c, node = o.c, o.node()
@@ -93,6 +93,7 @@ async def revoke(o, nodes, harm=None):
 
 
 @carve_out
+@standalone
 async def revoking_beside_a_cut(o):
     async with o.aside(secure=True) as o:
         await o.post("chat/1", "open")
@@ -105,6 +106,7 @@ async def revoking_beside_a_cut(o):
 
 
 @carve_out
+@standalone
 async def revoking_beside_an_isolated_node(o):
     """One node reaches nobody, and after a revocation the others lose the registry. It must stop, and they must not."""
     async with o.aside(secure=True) as o:

@@ -3,7 +3,7 @@ import re
 from asyncio import gather, sleep
 from checks import SLACK
 from cluster import SetUpFailed, now
-from episodes import carve_out, episode
+from episodes import carve_out, episode, standalone
 from load import path
 
 RESTLESS_SECONDS = 25
@@ -110,7 +110,7 @@ async def maintenance_of_many(o):
         await o.c.ask("DELETE", f"/v1/nodes/{node}/maintenance")
 
 
-@episode
+@standalone
 async def maintenance_holds_repair_off(o):
     async with o.aside(nodes=4) as o:
         c, stream = o.c, await o.own_stream(3, recorded=False)

@@ -1,7 +1,7 @@
 """One token floods a secured cluster, beside another that asks for little."""
 from asyncio import gather, sleep
 from cluster import now
-from episodes import episode
+from episodes import standalone
 from load import path
 from security import bearing
 
@@ -19,7 +19,7 @@ async def append_quietly(o, node, token, until):
         await sleep(0.02)
 
 
-@episode
+@standalone
 async def flooding_token(o):
     async with o.aside(secure=True) as o:
         c, node = o.c, o.node()

@@ -3,7 +3,7 @@ import glob, os, shutil, uuid, zipfile
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import find_java, launcher, sh
-from episodes import episode
+from episodes import standalone
 from load import path
 
 NEXT, LAST_RELEASE = "testing/releases/next", "23fa5ce3"
@@ -40,7 +40,7 @@ async def install_next_release(folder):
     return f"{folder}/bin/streamlift"
 
 
-@episode
+@standalone
 async def upgrade_and_finalize(first):
     os.mkdir(folder := f"{first.c.dir}/next-release-{next(first.load.numbers)}")
     async with first.quietly():
@@ -48,7 +48,7 @@ async def upgrade_and_finalize(first):
     await roll_and_finalize(first, launcher(), newer)
 
 
-@episode
+@standalone
 async def upgrade_from_the_last_release(first):
     await roll_and_finalize(first, await install_release(LAST_RELEASE, f"{first.c.dir}/last-release-{next(first.load.numbers)}"), launcher())
 
@@ -95,18 +95,25 @@ async def roll_and_finalize(first, older, newer):
         await gather(*map(o.load.read_back, list(o.load.created)))
 
 
-@episode
+@standalone
 async def upgrade_from_the_first_release(o):
     await restart_whole_cluster(o, "fc342921")
 
 
-@episode
+@standalone
 async def upgrade_from_the_second_release(o):
     await restart_whole_cluster(o, "70ac8b2b")
 
 
+@standalone
+async def upgrade_from_the_third_release(o):
+    await restart_whole_cluster(o, "8f5231ee")
+
+
 async def restart_whole_cluster(o, commit):
-    older, newest_version = await install_release(commit, f"{o.c.dir}/{commit}-{next(o.load.numbers)}"), (await o.c.status())["cluster_version"]
+    older = await install_release(commit, f"{o.c.dir}/{commit}-{next(o.load.numbers)}")
+    async with o.aside(nodes=1) as new:
+        newest_version = (await new.c.status())["cluster_version"]
     async with o.aside(release=older) as o:
         c, names = o.c, [f"u/{i}" for i in range(40)]
         c.release = launcher()

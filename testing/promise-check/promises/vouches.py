@@ -2,8 +2,8 @@
 import collections, glob, json
 from asyncio import ensure_future, gather, sleep
 from chaos import after, faults
-from cluster import SetUpFailed
-from episodes import episode, summary
+from cluster import MissedItsMoment, SetUpFailed
+from episodes import episode, standalone, summary
 from ledger import Ledger
 from load import path
 
@@ -113,7 +113,7 @@ async def judge(o, ledger, knowing, shortened):
     reused = {stream: min((a.position for a in ledger.acknowledged if a.stream == stream and a.forked), default=0) for stream in final}
     lost = {a[:3] for a in ledger.acknowledged if not a.forked and final[a.stream].get(a.position) != a.data and not (a.stream in shortened and a.position < reused[a.stream])}
     if not lost:
-        raise SetUpFailed("the false vouch lost nothing")
+        raise MissedItsMoment("the false vouch lost nothing")
 
     async def all_saved():
         return lost <= saved_events(knowing)
@@ -138,22 +138,22 @@ async def import_saved(o, knowing, untouched):
         o.finding(151, (code == 0) == (stream in untouched) and await ledger.history(stream) == wanted, f"the import of the saved copy of {stream} exits {code}: {lines[-2:]}")
 
 
-@episode
+@standalone
 async def false_vouch_beside_a_dead_node(o):
     await false_vouch(o, "dead")
 
 
-@episode
+@standalone
 async def false_vouch_beside_a_paused_node(o):
     await false_vouch(o, "paused")
 
 
-@episode
+@standalone
 async def false_vouch_and_repair(o):
     await false_vouch(o, "cut off", spare_nodes=1)
 
 
-@episode
+@standalone
 async def false_vouch_at_factor_5(o):
     await false_vouch(o, o.random.choice(("dead", "paused", "cut off")), factor=5, old_disks=o.random.choice((1, 2)))
 

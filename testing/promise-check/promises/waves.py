@@ -2,7 +2,7 @@
 import uuid
 from asyncio import gather, sleep
 from cluster import SetUpFailed, now
-from episodes import episode
+from episodes import standalone
 from operating import fill
 
 CAP, PIECE = 256 << 10, 128 << 10
@@ -22,7 +22,7 @@ async def end_of(o, wave, seconds=60):
     return await o.c.until(state, seconds, 0.05)
 
 
-@episode
+@standalone
 async def caps_bind_their_own_waves(o):
     """A capped wave begins the moment that another has moved the same stream. A wave with no cap runs beside it."""
     async with o.aside() as o:
@@ -40,7 +40,7 @@ async def caps_bind_their_own_waves(o):
         o.finding(78, quick < 4 * size / CAP, f"a wave with no cap took {quick:.1f} s beside a capped one")
 
 
-@episode
+@standalone
 async def overruled_wave(o):
     async with o.aside() as o:
         stream = await o.own_stream(1, recorded=False)
@@ -54,7 +54,7 @@ async def overruled_wave(o):
         o.finding(78, (ends, factor) == (["overruled", "done"], 2), f"a wave to factor 3 and a later one to factor 2 ended as {ends}, and the stream has factor {factor}")
 
 
-@episode
+@standalone
 async def left_copy_saves_a_stream(o):
     """Its new owner's disk is destroyed just after the move. The old copy must still be there long after its 30 s."""
     async with o.aside() as o:
@@ -73,7 +73,7 @@ async def left_copy_saves_a_stream(o):
         o.finding(76, (events := await o.get(stream)) == ["base", "before the move"], f"{stream} was recovered from the copy that it had left, and reads {events}")
 
 
-@episode
+@standalone
 async def stream_regains_its_zones(o):
     """It is created while the only node of one zone is down."""
     async with o.aside(nodes=4) as o:

@@ -1,5 +1,5 @@
 """More kinds of request: limits, metadata, "stream exists", defaults, heads, listings, times and sets of tails. They come in uneven phases, on top of the plain mix."""
-import asyncio, collections, json, time, urllib.parse, uuid
+import asyncio, collections, contextlib, json, time, urllib.parse, uuid
 from checks import NEVER
 from cluster import now, read_body, read_head
 from load import GRPC, Load, iso, outcome, path, position_of, seen
@@ -67,7 +67,8 @@ class WiderLoad(Load):
             age, count, before = wanted["amount"]
             data = json.dumps({"m": wanted["m"]} | {name: value for name, value in (("$maxAge", age), ("$maxCount", count), ("$tb", before)) if value}, separators=(",", ":"))
             words = ("setmeta", stream, wanted["exp"], str(uuid.UUID(int=wanted["m"])), data, f"{age},{count},{before}")
-        word, rest = await self.call(*words, grpc="api" in entry and entry["via"])
+        with self.unknown_if_cancelled(entry) if recorded else contextlib.nullcontext():
+            word, rest = await self.call(*words, grpc="api" in entry and entry["via"])
         entry |= {"r": "unknown", "wire": word} if word == "broken" else {"r": word}
         if word == "ok":
             revision, _, text = rest.partition(" ")
@@ -145,18 +146,19 @@ class WiderLoad(Load):
 
     async def change_defaults(self):
         node, prefix, dice = self.any_node(), self.random.choice(PREFIXES), self.random.random()
-        entry = {"t": "defaults", "via": node.name, "t0": now()}
-        if dice < 0.4:
-            status, reply = await node.http("GET", "/v1/retention-defaults", timeout=12)
-            entry["all"] = {each["prefix"]: [each.get("max_age_seconds", 0), each.get("max_count", 0)] for each in reply.get("defaults", [])}
-        elif dice < 0.55:
-            entry |= {"prefix": prefix, "amount": None, "exp": self.version}
-            status, reply = await node.http("DELETE", "/v1/retention-defaults?" + urllib.parse.urlencode({"prefix": prefix, "expected_version": self.version}), timeout=12)
-        else:
-            entry |= {"prefix": prefix, "amount": (limits := [NEVER + next(self.numbers), 3]), "exp": self.version}
-            status, reply = await node.http("PUT", "/v1/retention-defaults", {"prefix": prefix, "max_age_seconds": limits[0], "max_count": 3, "expected_version": self.version}, timeout=12)
+        entry, url = {"t": "defaults", "via": node.name, "t0": now(), "version": None}, "/v1/retention-defaults"
+        with self.unknown_if_cancelled(entry):
+            if dice < 0.4:
+                status, reply = await node.http("GET", url, timeout=12)
+                entry["all"] = {each["prefix"]: [each.get("max_age_seconds", 0), each.get("max_count", 0)] for each in reply.get("defaults", [])}
+            elif dice < 0.55:
+                entry |= {"prefix": prefix, "amount": None, "exp": self.version}
+                status, reply = await node.http("DELETE", f"{url}?" + urllib.parse.urlencode({"prefix": prefix, "expected_version": self.version}), timeout=12)
+            else:
+                entry |= {"prefix": prefix, "amount": (limits := [NEVER + next(self.numbers), 3]), "exp": self.version}
+                status, reply = await node.http("PUT", url, {"prefix": prefix, "max_age_seconds": limits[0], "max_count": 3, "expected_version": self.version}, timeout=12)
         self.version = max(self.version, reply.get("version", 0))
-        self.cluster.record(**entry, **outcome(status, reply), version=reply.get("version"), t1=now())
+        self.cluster.record(**entry | {"version": reply.get("version")}, **outcome(status, reply), t1=now())
 
     async def create_under_a_default(self):
         """By each kind of request that creates a stream, alone or racing."""
