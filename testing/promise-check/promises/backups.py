@@ -3,7 +3,7 @@ import shutil
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import now
-from episodes import EPISODES, episode, standalone
+from episodes import EPISODES, episode, heavy_standalone
 from load import outcome, path, seen
 
 
@@ -83,7 +83,7 @@ async def export_and_import(o):
                 await read_as_saved(new.c, o.c, stream, (95,), began, ended)
 
 
-@standalone
+@heavy_standalone
 async def salvage_after_a_power_cut(first):
     """Everything loses power under load and in the midst of waves, and the registry never comes back."""
     async with busy_aside(first) as o:

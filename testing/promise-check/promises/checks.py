@@ -640,7 +640,7 @@ class Stream:
     def check_copies(self):
         """A stream as a restored backup or an export has it. Its times are those of the command that saved it."""
         for e in self.copies:
-            promises, known, events = {"backup": (87, 88, 90), "export": (95,), "salvage": (93,), "standby": (169,)}[e["via"]], self.length.before(e["t0"]), e.get("ev", []) + e.get("unconfirmed", [])
+            promises, known, events = {"backup": (87, 88, 90), "export": (95,), "salvage": (93,), "standby": (169, 273)}[e["via"]], self.length.before(e["t0"]), e.get("ev", []) + e.get("unconfirmed", [])
             if e["r"] != "ok":
                 continue
             over = min((d["t1"] for d in self.for_good if d["r"] == "ok"), default=INFINITE)

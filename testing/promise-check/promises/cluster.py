@@ -390,10 +390,13 @@ class Cluster:
         return ",".join(f"{server.ip}:{self.port}" for server in servers)
 
     async def secure(self):
-        """Before up()."""
+        """While no server runs."""
         self.certs = f"{self.dir}/certs"
-        await sh(launcher(), "certs", "create", "--dir", self.certs, "--registry", *(f"{m}={m.ip}" for m in self.members), "--node", *(f"{n}={n.ip}" for n in self.nodes))
+        await self.create_certificates(self.certs)
         self.tls = ssl.create_default_context(cafile=f"{self.certs}/ca.pem")
+
+    async def create_certificates(self, folder):
+        await sh(launcher(), "certs", "create", "--dir", folder, "--registry", *(f"{m}={m.ip}" for m in self.members), "--node", *(f"{n}={n.ip}" for n in self.nodes))
 
     async def new_token(self, name, *grants):
         code, lines = await self.command("token", "create", name, *grants)

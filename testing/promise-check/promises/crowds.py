@@ -2,7 +2,7 @@
 import itertools, json, os, uuid
 from asyncio import gather, sleep
 from cluster import SetUpFailed
-from episodes import standalone
+from episodes import heavy_standalone
 from waves import end_of, start
 
 STREAMS = 20_000
@@ -70,7 +70,7 @@ async def harm_one(o):
     return await o.settle()
 
 
-@standalone
+@heavy_standalone
 async def idle_streams_move_through_faults(o):
     """They grow to factor 3, and then shrink onto a copy that the first wave made, so that it is the one which is read."""
     async with o.aside(nodes=4) as o:

@@ -2,14 +2,15 @@
 import contextlib, fcntl, json, os, random, time
 import episodes
 from cluster import HERE
-from episodes import CARVE_OUTS, EPISODES, STANDALONE
+from episodes import CARVE_OUTS, EPISODES, LIGHT, STANDALONE
 
 GROUPS = {"first": list(EPISODES)}
-import machines, operating, limits, interfaces, security, ordinary, witnesses, gateways, histories, backups, catalogue, upgrades, waves, crowds, resting, chaos, routine, vouches, positions, erasing, following, tenants, takeovers, rebuilds, floods, administration, retries, buckets, typescript, frames, mirroring  # each adds its episodes
-GROUPS |= {"all": list(EPISODES), "carve_outs": CARVE_OUTS, "standalone": [name for name in EPISODES if name in STANDALONE]}
+import machines, operating, limits, interfaces, security, ordinary, witnesses, gateways, histories, backups, catalogue, upgrades, waves, crowds, resting, chaos, routine, vouches, positions, erasing, following, tenants, takeovers, rebuilds, floods, administration, retries, buckets, typescript, frames, mirroring, erasure_rules, feed_rules, mirror_rules, mishaps  # each adds its episodes
+GROUPS |= {"all": list(EPISODES), "carve_outs": CARVE_OUTS, "loaded": [name for name in EPISODES if name not in STANDALONE],
+           "light": [name for name in EPISODES if name in LIGHT], "heavy": [name for name in EPISODES if name in STANDALONE - LIGHT]}
 
 with open(f"{os.path.dirname(HERE)}/seconds.txt") as lines:
-    SECONDS = {name: int(seconds) for name, seconds in (line.split() for line in lines if not line.startswith("#"))}
+    SECONDS = {name: int(seconds.lstrip("~")) for name, seconds in (line.split() for line in lines if not line.startswith("#"))}
 UNMEASURED_SECONDS = 60
 SHUFFLED_WITHIN_SECONDS = 20
 
@@ -52,12 +53,12 @@ class Queue:
             file.truncate()
             json.dump(state, file)
 
-    def take(self, with_standalone):
-        """Returns the name and the number of the next episode, or None."""
+    def take(self, *groups):
+        """Returns the name and the number of the first episode that is in any of these groups, or None."""
         with self.state() as state:
             if state["until"]:
                 state["waiting"] = [] if time.monotonic() > state["until"] else state["waiting"] or list(state["deck"])
-            if name := next((name for name in state["waiting"] if with_standalone or name not in STANDALONE), None):
+            if name := next((name for name in state["waiting"] if any(name in GROUPS[group] for group in groups)), None):
                 state["waiting"].remove(name)
                 state["dealt"].append(name)
                 return name, state["dealt"].count(name) - 1

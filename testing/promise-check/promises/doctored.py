@@ -1,5 +1,4 @@
 """Shows that each check can fail: a small true record passes, and each lie that is put into it breaks the promise that it should."""
-import copy
 from checks import PLACE_IS_GONE, Verdict
 
 FORCED = {"reboot": (28, {"factor": 3, "member_dead": True, "rebooted_after_seconds": 10}), "outage": (30, {"member_dead": True, "all_were_down": True}),
@@ -57,7 +56,11 @@ def true_record():
         "makes room": of("del/1", append(3, 1, first=0, next=1)), "stored late": of("del/1", read(4, 0, (0, 1, 2))),
         "late truncation": of("del/1", op("change", 5, op="truncate", amount=1, exp=None, r="unknown")),
         "not yet": of("del/1", op("change", 10, op="get", amount=None, exp=None, first=0, next=3)), "taken late": of("del/1", read(12, 0, (1, 2)))}
-    return wider | allowed | {name: wait(promise, **circumstances) for name, (promise, circumstances) in FORCED.items()} | {
+    downtime = {"one down": {"t": "absent", "who": "n2", "t0": 14.1, "t1": 15.2}, "two down": {"t": "absent", "who": "n3", "t0": 14.1, "t1": 15.2},
+                "member down": {"t": "absent", "who": "r1", "t0": 3, "t1": 8}, "long expired": of("xlim/1", read(15.3, 0, ())),
+                "wrong clock": {"t": "clock", "who": "n1", "seconds": 3600, "t0": 0.1}, "right clock": {"t": "clock", "who": "n1", "seconds": 0, "t0": 0.2},
+                "aged backup": of("xlim/1", op("saved", 8, via="backup", ev=events(1, 2), first=1, next=3, age=10, count=0, rev=0, m=1, read=8.5))}
+    return wider | allowed | downtime | {name: wait(promise, **circumstances) for name, (promise, circumstances) in FORCED.items()} | {
         "first": append(1, 1, first=0, next=1), "pair": append(2, 2, 2, first=1, next=3), "winner": append(3, 3, exp=3, first=3, next=4),
         "loser": append(3, 4, exp=3, r="conflict", next=4), "refused": append(4, 5, r="refused"), "retry": append(5, 2, 2, first=1, next=3),
         "mixed": append(5, 6, mixed=True, r="invalid"), "read": read(6, 0, (0, 1, 2, 3)), "backward": read(6, None, (3, 2, 1, 0), True),
@@ -70,6 +73,18 @@ def true_record():
         "window": {"t": "window", "name": "", "promise": 28, "t0": 0, "t1": 20, "changes": [4], "down": [], "streams": ["wave0/x"]},
         "power cut": {"t": "trial", "promise": 2, "t0": 5.5},
         "finding": {"t": "finding", "promise": 41, "held": True, "text": "", "t0": 1}}
+
+
+def record_with_a_wrong_clock():
+    """The machine's time of day is 1,000 s ahead of the record's. The clock of the second append's leader is an hour fast."""
+    def op(kind, t0, **fields):
+        return {"t": kind, "s": "wave0/x", "via": "n1", "t0": t0, "t1": t0 + 0.1, "r": "ok"} | fields
+    record = {"begin": {"t": "begin", "t0": 0, "wall": 1000}, "fast": {"t": "clock", "who": "n1", "seconds": 3600, "t0": 22}, "right": {"t": "clock", "who": "n1", "seconds": 0, "t0": 24},
+              "forward": op("at", 27, time=1_025_500, start=1), "backward": op("read", 27, time=1_025_500, limit=1, back=True, ev=[[2, 192, 1_025_050]]) | {"from": None}}
+    for position, (sent, error) in enumerate(((21, 0), (23, 3600), (25, 0), (26, 0))):
+        record[f"append {position}"] = op("append", sent, a=position + 1, n=1, exp=None, first=position, next=position + 1)
+        record[f"read {position}"] = op("read", sent + 0.2, limit=1, back=False, ev=[[position, 64 * (position + 1), 1000 * (1000 + sent + error) + 50]]) | {"from": position}
+    return record
 
 
 def ev(*triples):
@@ -102,6 +117,11 @@ LIES += [(107, "head", {"next": 3}), (107, "heads", {"ordered": False}), (109, "
          (2, "read", {"ev": ev((0, 64), (1, 128), (2, 129))}), (134, "metadata", {"rev": 7}),
          (163, "told", {"told": []}), (163, "told", {"told": [[8.2, 2]]}), (163, "told", {"from": 0, "got": [[9, ev((0, 64))]]}), (164, "retry", {"batch": True, "first": 5, "next": 7})]
 
+# A wrong clock, or several servers that are down at once, excuse no more than they explain.
+LIES += [(87, "aged backup", {"ev": []}), (51, "long expired", {"ev": ev((1, 128), (2, 129))})]
+CLOCK_LIES = [(18, "right", {"t0": 22.5}), (18, "fast", {"seconds": 1800}), (18, "fast", {"who": "r1"}), (18, "read 3", {"ev": [[3, 256, 4_626_050]]}),
+              (109, "forward", {"start": 3}), (109, "backward", {"ev": [[0, 64, 1_021_050]]})]
+
 # Each of these lies just outside something that the check allows.
 LIES += [(26, "beyond the end", {"from": 1}), (26, "beyond the end", {"from": None}), (26, "beyond the end", {"t0": 1.5, "t1": 1.9}), (26, "recovery", {"streams": ["xplain/2"]}),
          (26, "beyond the end", {"opened": 3.01, "got": [[3.05, ev((0, 64))]]}), (26, "beyond the end", {"t": "read", "limit": 1, "back": False}),
@@ -117,13 +137,11 @@ LIES += [(FORCED[name][0], name, {"circumstances": FORCED[name][1] | change}) fo
     ("away", {"member_was_away_seconds": 10}), ("away", {"member_dead": False}), ("away", {"registry_in_reach": True}))]
 
 
-def self_test():
-    failures = [f"the true record breaks {promise}: {found[0][1]}" for promise, found in Verdict(true_record().values()).broken.items()]
-    for promise, name, lie in LIES:
-        record = copy.deepcopy(true_record())
-        record[name] |= lie
-        found = Verdict(record.values()).broken.get(promise)
-        print(f"{promise:3}  {'caught: ' + found[0][1] if found else 'MISSED'}")
-        failures += [] if found else [f"{promise}: {name} {lie} was missed"]
-    print(*failures, f"{len(LIES)} doctored records, {len(failures)} failures", sep="\n")
-    return 1 if failures else 0
+def failures():
+    for truth, lies in ((true_record(), LIES), (record_with_a_wrong_clock(), CLOCK_LIES)):
+        yield from (f"the true record breaks {promise}: {found[0][1]}" for promise, found in Verdict(truth.values()).broken.items())
+        for promise, name, lie in lies:
+            found = Verdict((truth | {name: truth[name] | lie}).values()).broken.get(promise)
+            print(f"{promise:3}  {'caught: ' + found[0][1] if found else 'MISSED'}")
+            if not found:
+                yield f"{promise}: {name} {lie} was missed"

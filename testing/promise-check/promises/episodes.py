@@ -5,7 +5,7 @@ from cluster import Cluster, SetUpFailed, now, sh
 from load import Load, path
 from scopes import task_scope
 
-EPISODES, CARVE_OUTS, STANDALONE = {}, [], set()
+EPISODES, CARVE_OUTS, STANDALONE, LIGHT = {}, [], set(), set()
 MAX_DESCRIBED = 100  # of one group at once. Only the cold streams are more
 
 
@@ -14,10 +14,16 @@ def episode(play):
     return play
 
 
-def standalone(play):
+def heavy_standalone(play):
     """An episode that starts every cluster that it needs. Its operator's own cluster has no servers."""
     STANDALONE.add(play.__name__)
     return episode(play)
+
+
+def standalone(play):
+    """The same, with so few servers and requests that a small lane can play it."""
+    LIGHT.add(play.__name__)
+    return heavy_standalone(play)
 
 
 def carve_out(play):

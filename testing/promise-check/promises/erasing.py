@@ -3,7 +3,7 @@ import asyncio, collections, ctypes, datetime, itertools, json, os, re, shutil, 
 from asyncio import gather, sleep
 from chaos import after, faults, repeated
 from cluster import SetUpFailed, now
-from episodes import standalone
+from episodes import heavy_standalone
 from load import GRPC, outcome, path, seen
 
 ERASURE, FOREIGN = -2, -1  # as load.seen gives them
@@ -11,7 +11,7 @@ FIRST_APPEND, KEY_IN_A_FILE = 77_700_000_000_000 // 64, re.compile(rb"77700\d{9}
 GROUPS = ("fixed", "moving", "single")  # at factor 3, in one wave after another, and at factor 1
 
 
-@standalone
+@heavy_standalone
 async def erasures_through_faults(first, seconds=60):
     async with first.aside(nodes=4, members=3) as o:
         run = Erasing(o)
@@ -183,7 +183,7 @@ class Erasing:
         """Whatever time the command gives for a node, its files must hold nothing that was erased before then."""
         code, lines = await self.c.command("cluster", "wiped", "--now", "--wait", "6m" if must_end else "30s", seconds=400)
         if must_end:
-            self.c.finding(155, code == 0, f"a wipe of a healthy cluster exited with {code}: {lines}")
+            self.c.finding((155, 185), code == 0, f"a wipe of a healthy cluster exited with {code}: {lines}")
         found = set()
         for line in [line for report in lines if isinstance(report, dict) for line in report["nodes"] if line["wiped_before"]]:
             node, before = self.c.named[line["name"]], datetime.datetime.fromisoformat(line["wiped_before"]).timestamp()
@@ -191,11 +191,11 @@ class Erasing:
             files = await asyncio.to_thread(keys_in_files, f"{node.data}/node", node.memory)
             left = {file: sorted(keys & gone)[:3] for file, keys in files.items() if keys & gone}
             if gone and (must_end or node is not self.put_back):
-                self.c.finding(155, not left, f"{node} is wiped before {line['wiped_before']}, and holds events that were erased earlier: {left}")
+                self.c.finding((155, 182), not left, f"{node} is wiped before {line['wiped_before']}, and holds events that were erased earlier: {left}")
             found = found.union(*files.values())
         if must_end and code == 0:
             kept = {key for stream, keys in self.keys.items() for position, key in keys.items() if (stream, position) not in self.named}
-            self.c.finding(155, kept <= found, f"the files hold only {len(found & kept)} of the {len(kept)} events that nobody erased")
+            self.c.finding((155, 182), kept <= found, f"the files hold only {len(found & kept)} of the {len(kept)} events that nobody erased")
 
 
 def keys_in_files(*folders):
@@ -221,10 +221,11 @@ def judge(record, first):
     tested, kinds = collections.Counter(), collections.defaultdict(list)
     answered, asked, held, places, acknowledged = {}, {}, {}, {}, collections.defaultdict(list)
 
-    def check(promise, holds, what, entry):
-        tested[promise] += bool(holds)
-        if not holds:
-            first.finding(promise, False, f"{what}: {str({name: value for name, value in entry.items() if name not in ('ev', 'got')})[:400]}")
+    def check(promises, holds, what, entry):
+        if holds:
+            tested.update(promises if isinstance(promises, tuple) else [promises])
+        else:
+            first.finding(promises, False, f"{what}: {str({name: value for name, value in entry.items() if name not in ('ev', 'got')})[:400]}")
 
     def place(entry, position, key):
         check(1, held.setdefault((entry["s"], position), key) == key, f"position {position} has both {held[entry['s'], position]} and {key}", entry)
@@ -236,7 +237,7 @@ def judge(record, first):
         first.record(**failure)
     for entry in kinds["erase"]:
         beyond = entry["positions"][-1] >= 10**6
-        check(154, entry["r"] in ("invalid" if beyond else "ok", "refused", "unknown"), "an erasure got the wrong answer", entry)
+        check((154, 175) if beyond else 154, entry["r"] in ("invalid" if beyond else "ok", "refused", "unknown"), "an erasure got the wrong answer", entry)
         for spot in [(entry["s"], position) for position in entry["positions"] if not beyond and entry["r"] in ("ok", "unknown")]:
             asked[spot] = min(asked.get(spot, entry["t0"]), entry["t0"])
             if entry["r"] == "ok":
@@ -270,10 +271,10 @@ def judge(record, first):
             if key == FOREIGN:
                 continue
             place(entry, position, key if key == ERASURE else abs(key))
-            check(18, millis is None or times.setdefault(spot, millis) == millis, f"the time of position {position} has changed", entry)
+            check((18, 172) if key < ERASURE else 18, millis is None or times.setdefault(spot, millis) == millis, f"the time of position {position} has changed", entry)
             if key < ERASURE:
                 check(154, asked.get(spot, entry["t1"]) < entry["t1"], f"position {position} is erased, and nobody had asked for that", entry)
             elif key != ERASURE and spot in answered:
-                check(154, entry["t0"] < answered[spot], f"position {position} is shown {entry['t0'] - answered[spot]:.3f} s after its erasure was answered", entry)
+                check((154, 171), entry["t0"] < answered[spot], f"position {position} is shown {entry['t0'] - answered[spot]:.3f} s after its erasure was answered", entry)
     first.record(t="tested", counts=tested)
     first.say("erasures:", dict(collections.Counter(entry["r"] for entry in kinds["erase"])), "comparisons:", dict(tested), loud=True)

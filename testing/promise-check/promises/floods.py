@@ -3,7 +3,7 @@ import asyncio, contextlib, shutil, subprocess
 from asyncio import gather, sleep
 from chaos import one_fault
 from cluster import HERE, SetUpFailed, find_java, launcher, now, run, sh
-from episodes import standalone
+from episodes import heavy_standalone
 from takeovers import counted
 
 SECONDS = 90
@@ -111,13 +111,13 @@ async def many_bytes(o):
                 return
 
 
-@standalone
+@heavy_standalone
 async def flood_of_ids(first):
     async with first.aside(nodes=4, heap_mib=1200) as o:
         await many_ids(o)
 
 
-@standalone
+@heavy_standalone
 async def flood_of_bytes(first):
     async with first.aside(nodes=4, heap_mib=1200) as o:
         await many_bytes(o)

@@ -3,15 +3,16 @@ import asyncio, collections, copy, itertools, json, math, os, signal, subprocess
 from asyncio import gather, sleep
 from chaos import after, faults
 from cluster import SetUpFailed, launcher, now
-from episodes import standalone
+from episodes import heavy_standalone
 from erasing import ERASURE, FOREIGN, GROUPS, Erasing
 from load import seen
 
 PROMISE, PREFIX = 156, "follow/"
+ALSO_JUDGED = dict.fromkeys(("skipped", "truncated", "deleted", "told"), (196,)) | {"arrives": (202,)}  # by the kind of comparison
 CATCH_UP_SECONDS = 60  # the guide gives half a minute for a notice, and twelve seconds for a dead worker's partitions
 
 
-@standalone
+@heavy_standalone
 async def feed_through_faults(first, seconds=45):
     async with first.aside(nodes=4, members=3) as o:
         run = Following(o)
@@ -25,10 +26,11 @@ async def feed_through_faults(first, seconds=45):
         (tested, broken), (tested_late, broken_late) = judge(record, "pair"), judge(record, "late")
         tested, broken = tested + tested_late, broken + broken_late
         for text in broken[:50]:
-            first.finding(PROMISE, False, text)
+            first.finding((PROMISE, *ALSO_JUDGED.get(text.partition(":")[0], ())), False, text)
         for failure in [entry for entry in record if entry["t"] == "harness"]:
             first.c.record(**failure)
-        first.c.record(t="tested", counts={PROMISE: tested.total()})
+        for kind, count in tested.items():
+            first.c.record(t="tested", counts=dict.fromkeys((PROMISE, *ALSO_JUDGED.get(kind, ())), count))
         first.c.say("the feed:", dict(tested), "broken:", len(broken), loud=True)
         if not broken and (missed := unnoticed(record)):
             raise SetUpFailed(f"the feed's judge passes a record with {missed}")

@@ -14,7 +14,7 @@ async def input_is_not_altered(o):
     for body in (b'{"expected_position":null,"events":[{"data":1}]}', b'{"expected_position":-1,"events":[{"data":1}]}', b'{"expected_position":1.5,"events":[{"data":1}]}',
                  b'{"expected_position":0,"expected_position":1,"events":[{"data":1}]}', b'{"events":[{"data":1,"data":2}]}', b'{"events":[{"data":1,"x":2}]}', b'{"events":[{"data":1}]}{}'):
         o.finding(56, (got := (await node.http("POST", events, body))[0]) == 400, f"{body} got {got}, not 400")
-    o.finding(56, (got := (await node.http("DELETE", path(stream), headers={"If-Match": "1"}))[0]) == 400, f"a deletion with If-Match got {got}")
+    o.finding((56, 222), (got := (await node.http("DELETE", path(stream), headers={"If-Match": "1"}))[0]) == 400, f"a deletion with If-Match got {got}")
     o.finding(5, (await c.command("append", stream, "x", "--expect", -1))[0] != 0, "--expect -1 was taken for no condition")
     await c.ask("POST", events, b'{"events":[{"data":[1.50,1e400,-0,12345678901234567890123]}]}')
     o.finding(56, "[1.50,1e400,-0,12345678901234567890123]" in (await node.http("GET", events, as_text=True))[1], "numbers did not keep their spelling")

@@ -1,10 +1,11 @@
 """Clients for streams that may come to have two histories, which the checks of the record cannot judge."""
-import asyncio, collections, json, uuid
+import asyncio, collections, contextlib, json, uuid
 from asyncio import gather, sleep
-from cluster import SetUpFailed, read_body, read_head
+from cluster import SetUpFailed, now, read_body, read_head
 from load import path
 
 Acknowledged = collections.namedtuple("Acknowledged", "stream position data forked")
+Message = collections.namedtuple("Message", "kind id data")
 
 
 class Ledger:
@@ -36,12 +37,8 @@ class Ledger:
         await gather(*map(repeat, [self.write] * 6 + [self.read] * 3))
 
     async def history(self, stream):
-        events = {}
-        while True:
-            status, reply = await self.o.c.ask("GET", path(stream, f"/events?from={max(events, default=-1) + 1}"), seconds=30)
-            if status != 200 or not reply["events"]:
-                return events if status == 200 else None
-            events |= {event["position"]: event["data"] for event in reply["events"]}
+        events = await read_all(self.o.c, stream)
+        return None if events is None else {event["position"]: event["data"] for event in events}
 
     async def histories(self):
         return dict(zip(self.streams, await gather(*map(self.history, self.streams))))
@@ -56,7 +53,7 @@ class Ledger:
             self.checkpoints[stream] = events
         await gather(*map(follow, self.streams))
 
-    async def check_checkpoints(self, when, streams=None, nodes=None):
+    async def check_checkpoints(self, when, streams=None, nodes=None, also=()):
         """Nobody may write meanwhile. Each stream has a tail at its end on the node that is asked, which the others could share."""
         async def check(stream):
             node, history, given = self.o.load.random.choice(nodes or self.o.c.present()), await self.history(stream) or {}, self.checkpoints[stream]
@@ -70,36 +67,72 @@ class Ledger:
                                      ("a set", ("POST", "/v1/tails?ids=checked", len(wanted), 5, {"add": [{"stream": stream, "after": checked}]}))):
                     error, events = await tail(node, *request)
                     got = error or [event[:2] for event in events[:3]]
-                    self.o.finding((83, 152), got == wanted, f"{when}, {how} resumed after position {position} of {stream}, which ends at {len(history)} and has {shared} of its old events."
+                    self.o.finding((83, 152, 213, *also), got == wanted, f"{when}, {how} resumed after position {position} of {stream}, which ends at {len(history)} and has {shared} of its old events."
                                                              f" It got {str(got)[:90]}, and not {str(wanted)[:90]}")
             standing.cancel()
         await gather(*map(check, streams or self.streams))
 
 
-async def tail(node, method, url, count, seconds=10, body=None, headers=None):
-    """Returns the error that ended it, if any, and the position, data and id of its events. It stops at `count` events, or with none to wait for after a second."""
-    events, (reader, writer) = [], await node.connect()
+async def read_all(c, stream):
+    """None if it cannot be read."""
+    events = []
+    while True:
+        status, reply = await c.ask("GET", path(stream, f"/events?from={events[-1]['position'] + 1 if events else 0}"), seconds=30)
+        if status != 200 or not reply["events"]:
+            return events if status == 200 else None
+        events += reply["events"]
 
-    async def listen():
-        writer.write(node.request(method, url, body, {"Accept": "text/event-stream"} | (headers or {})))
-        status, answered = await read_head(reader)
+
+class Heard:
+    """What has come so far in an answer of server-sent events."""
+
+    def __init__(self):
+        self.status, self.error, self.messages = None, None, []
+
+    @property
+    def events(self):
+        return [message.data for message in self.messages if message.kind is None]
+
+    async def listen(self, reader):
+        self.status, headers = await read_head(reader)
         text = b""
-        async for part in read_body(reader, answered):
-            if status != 200:
-                return json.loads(part)["error"]
-            *messages, text = (text + part).split(b"\n\n")
-            for fields in (dict(line.split(": ", 1) for line in message.decode().split("\n") if ": " in line) for message in messages):
-                if fields.get("event") in ("error", "failed"):
-                    return json.loads(fields["data"])["error"]
-                if "data" in fields and "event" not in fields:
-                    event = json.loads(fields["data"])
-                    events.append((event["position"], event["data"], fields["id"]))
-            if 0 < count <= len(events):
-                return None
-        return "broken"
+        with contextlib.suppress(OSError, EOFError):
+            async for part in read_body(reader, headers):
+                if self.status != 200:
+                    self.error = json.loads(part)["error"]
+                    return
+                *whole, text = (text + part).split(b"\n\n")
+                for fields in (dict(line.split(": ", 1) for line in message.decode().split("\n") if ": " in line) for message in whole):
+                    if "data" in fields:
+                        self.messages.append(message := Message(fields.get("event"), fields.get("id"), json.loads(fields["data"])))
+                        if message.kind in ("error", "failed"):
+                            self.error = message.data["error"]
+                            return
+        self.error = "broken"
+
+    async def until(self, condition, seconds=10):
+        """It waits no longer once the answer has ended."""
+        deadline = now() + seconds
+        while not condition() and not self.error and now() < deadline:
+            await sleep(0.01)
+        return condition()
+
+
+@contextlib.asynccontextmanager
+async def tail_messages(node, method, url, body=None, headers=None):
+    heard, (reader, writer) = Heard(), await node.connect()
+    writer.write(node.request(method, url, body, {"Accept": "text/event-stream"} | (headers or {})))
+    listening = asyncio.ensure_future(heard.listen(reader))
     try:
-        return await asyncio.wait_for(listen(), seconds if count else 1), events
-    except asyncio.TimeoutError:
-        return None, events
+        yield heard
     finally:
         writer.close()
+        if not listening.cancel():
+            listening.result()
+
+
+async def tail(node, method, url, count, seconds=10, body=None, headers=None):
+    """Returns the error that ended it, if any, and the position, data and id of its events. It stops at `count` events, or with none to wait for after a second."""
+    async with tail_messages(node, method, url, body, headers) as heard:
+        await heard.until(lambda: 0 < count <= len(heard.events), seconds if count else 1)
+    return heard.error, [(data["position"], data["data"], event_id) for kind, event_id, data in heard.messages if kind is None]

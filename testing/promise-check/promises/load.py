@@ -203,7 +203,7 @@ class Load:
         status, text = await node.http("POST", "/v1/batch", {"appends": [append for append, _ in batch]}, as_text=True)
         lines = [json.loads(line) for line in text.splitlines()] if isinstance(status, int) else []
         if status == 200:
-            self.cluster.finding(164, sorted(line["index"] for line in lines) == list(range(len(batch))), f"a batch of {len(batch)} appends got {text[:300]}")
+            self.cluster.finding((164, 220), sorted(line["index"] for line in lines) == list(range(len(batch))), f"a batch of {len(batch)} appends got {text[:300]}")
         for index, (_, answer) in enumerate(batch):
             line = next((line for line in lines if line.get("index", index) == index), {})
             if not answer.done():

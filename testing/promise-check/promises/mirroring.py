@@ -5,7 +5,7 @@ from backups import read_as_saved
 from busy import busy_aside, come_to_rest, drivers
 from chaos import after, faults, listed, repeated, whole
 from cluster import Host, SetUpFailed, launcher, now
-from episodes import standalone
+from episodes import heavy_standalone
 from erasing import Erasing, keys_in_files
 from load import path, seen
 from wider import WiderLoad
@@ -13,11 +13,10 @@ from wider import WiderLoad
 CATCHES_UP_SECONDS = 120
 FEED_SECONDS, FEED_SECONDS_AFTER_A_CRASH = 1, 30  # for which news may be on its way to the feed, which no lag shows
 WITHOUT_LIMITS = ("steady", "wave0", "wave1", "xplain")
-AGES_ARE_LIFTED = "xlim/"
 
 
 class Mirror:
-    """Two processes on a machine of their own."""
+    """Its processes have a machine of their own."""
 
     def __init__(self, source, standby):
         self.source, self.standby, self.random = source, standby, source.random
@@ -67,8 +66,7 @@ class Mirror:
     async def catches_up(self):
         since = max(now() + FEED_SECONDS, self.announced_by)
         caught_up = await self.standby.c.until(lambda: self.is_caught_up(since), CATCHES_UP_SECONDS, 2)
-        others = {stream: reason for stream, reason in self.diverged.items() if not (stream.startswith(AGES_ARE_LIFTED) and "has deleted the events below" in reason)}
-        self.source.finding(169, not others, f"streams have diverged, though the source has lost nothing: {others}")
+        self.source.finding((169, 281), not self.diverged, f"streams have diverged, though the source has lost nothing: {self.diverged}")
         return self.source.finding(169, caught_up, f"the mirror has not caught up in {CATCHES_UP_SECONDS} s without a fault: {self.last_words()}")
 
 
@@ -80,16 +78,22 @@ async def mirrored(source):
     async with source.aside(clients=WiderLoad) as standby, drivers(standby):
         source.load.rate, source.load.hot_rate = rates
         standby.ids = {node: (await standby.c.listed(node)).get("id") for node in standby.c.nodes}
-        mirror = Mirror(source, standby)
-        await mirror.host.plug_in()
-        mirror.processes = [mirror.start(), mirror.start()]
-        try:
+        async with running_mirror(source, standby, processes=2) as mirror:
             yield mirror
-        finally:
-            for process in mirror.processes:
-                process.kill()
-                process.wait()
-            await mirror.host.unplug()
+
+
+@contextlib.asynccontextmanager
+async def running_mirror(source, standby, processes):
+    mirror = Mirror(source, standby)
+    await mirror.host.plug_in()
+    mirror.processes = [mirror.start() for _ in range(processes)]
+    try:
+        yield mirror
+    finally:
+        for process in mirror.processes:
+            process.kill()
+            process.wait()
+        await mirror.host.unplug()
 
 
 async def states(o, names):
@@ -114,7 +118,7 @@ async def keep_reading(mirror):
             c.record(t="read", s=stream, via="java", saved=(169,), limit=20, back=True, t0=c.began, t1=now(), r="ok", ev=[*map(seen, reply["events"])], more=reply.get("more"), **{"from": None})
 
 
-@standalone
+@heavy_standalone
 async def mirror_catches_up_and_is_promoted(first):
     """The source is then lost under load. One mirror is frozen until after the promotion, and the source is back by then."""
     async with busy_aside(first, clients=WiderLoad) as o, mirrored(o) as mirror:
@@ -126,9 +130,9 @@ async def mirror_catches_up_and_is_promoted(first):
                 return
         for stream in ("steady/0", "own/new"):
             status, _ = await standby.post(stream, "too early", seconds=3)
-            o.finding(170, status == 503, f"a standby answered an append with {status}")
+            o.finding((170, 269), status == 503, f"a standby answered an append with {status}")
         await sleep(10)
-        o.finding(169, all(process.poll() is None for process in mirror.processes), f"a mirror has ended by itself: {mirror.last_words()}")
+        o.finding((169, 270), all(process.poll() is None for process in mirror.processes), f"a mirror has ended by itself: {mirror.last_words()}")
         reading.cancel()
 
         for process in mirror.processes:
@@ -156,15 +160,15 @@ async def mirror_catches_up_and_is_promoted(first):
         for process in mirror.processes:
             process.send_signal(signal.SIGCONT)
         codes = [await asyncio.to_thread(process.wait, 60) for process in mirror.processes]
-        o.finding(170, codes == [1, 1], f"after the promotion the mirrors exited with {codes}: {mirror.last_words()}")
-        o.finding(170, await standby.get("own/later") == "no_such_stream", "a mirror created a stream after the promotion")
+        o.finding((170, 277), codes == [1, 1], f"after the promotion the mirrors exited with {codes}: {mirror.last_words()}")
+        o.finding((170, 277), await standby.get("own/later") == "no_such_stream", "a mirror created a stream after the promotion")
         for name in lasting:
             status, reply = await standby.post(name, "after")
             o.finding(170, reply.get("first_position") == held[name]["next"], f"{name} ended at {held[name]['next']} when it was promoted, and an append got {status} {reply}")
         o.finding(170, "too early" not in await standby.get("steady/0"), "an append that the standby had refused is stored")
 
 
-@standalone
+@heavy_standalone
 async def mirror_equals_its_source(first):
     """Once the load has ended. Streams with an age limit differ by the moment at which they are read, so only their ends and limits are compared."""
     async with busy_aside(first, clients=WiderLoad) as o, mirrored(o) as mirror:
@@ -176,13 +180,11 @@ async def mirror_equals_its_source(first):
             originals, copies = await gather(states(o, names), states(mirror.standby, names))
             for name in names:
                 original, copy = (contents(each[name]) | ({"ev": None, "first": None} if 0 < originals[name].get("age", 0) < 1000 else {}) for each in (originals, copies))
-                if name in mirror.diverged and original.get("ev"):
-                    original |= {"first": copy["first"], "ev": [event for event in original["ev"] if event[0] >= copy["first"]]}
                 differs = {field: (str(original.get(field))[-120:], str(copy.get(field))[-120:]) for field in {*original, *copy} if original.get(field) != copy.get(field)}
-                o.finding(169, not differs, f"the mirror has caught up, and {name} differs from its source: {json.dumps(differs)}")
+                o.finding((169, 267, 270, 271), not differs, f"the mirror has caught up, and {name} differs from its source: {json.dumps(differs)}")
 
 
-@standalone
+@heavy_standalone
 async def mirror_applies_erasures(first):
     async with first.aside(members=3, clients=WiderLoad) as o:
         run = Erasing(o)
@@ -203,7 +205,7 @@ async def compare_erased(o, run, standby):
     await run.read_everything()
     for stream in run.streams:
         original, copy = await gather(whole(o, stream), whole(standby, stream))
-        o.finding((154, 169), original["ev"] == copy["ev"], f"{stream} differs from its source: {[pair for pair in zip(original['ev'], copy['ev']) if pair[0] != pair[1]][:3]}, with {copy['next']} of {original['next']} events")
+        o.finding((154, 169, 267), original["ev"] == copy["ev"], f"{stream} differs from its source: {[pair for pair in zip(original['ev'], copy['ev']) if pair[0] != pair[1]][:3]}, with {copy['next']} of {original['next']} events")
     code, lines = await standby.c.command("cluster", "wiped", "--now", "--wait", "6m", seconds=400)
     o.finding((155, 169), code == 0, f"a wipe of a healthy standby exited with {code}: {lines}")
     gone = {run.keys[stream].get(position) for stream, position in run.erased_at}

@@ -32,7 +32,11 @@ async def check_command(o, ledger, file):
                 out.write(f"{checked}\r\n")
             code, lines = await o.c.command("tail", stream, "--checkpoint", file, "--limit", 1, seconds=20)
             right = lines[:1] and lines[0]["data"] == history[position + 1] if history.get(position) == data and code == 0 else history.get(position) != data and code == 1
-            o.finding(152, right, f"`tail --checkpoint` after position {position} of {stream} exits {code}: {str(lines)[:200]}")
+            o.finding((152, 213), right, f"`tail --checkpoint` after position {position} of {stream} exits {code}: {str(lines)[:200]}")
+            if code == 0 and lines[-1]["position"] + 1 in history:
+                following = lines[-1]["position"] + 1
+                code, lines = await o.c.command("tail", stream, "--checkpoint", file, "--limit", 1, seconds=20)
+                o.finding(215, code == 0 and lines[0]["position"] == following, f"a second run of `tail --checkpoint` should go on at {following}, and exits {code}: {str(lines)[:200]}")
 
 
 @standalone
@@ -106,7 +110,7 @@ async def restore_in_two_runs(first, given_up):
         unfinished = await break_off_a_restore(o, ledger, saved, folder)
         if given_up:
             code, _ = await o.c.command("stream", "confirm-reset", "--all")
-            o.finding(153, code == 1 and not await ledger.write(unfinished[0]), f"a plain confirm-reset exits {code} beside an unfinished restore, or gives it up")
+            o.finding((153, 249), code == 1 and not await ledger.write(unfinished[0]), f"a plain confirm-reset exits {code} beside an unfinished restore, or gives it up")
         code, lines = await o.c.command(*(("stream", "confirm-reset", "--all", "--give-up-restore") if given_up else ("backup", "restore", folder, "--unpaced")))
         o.finding((90, 153), code == 0 and (given_up or await ledger.histories() == saved), f"a restore broke off, and the command that ends it exits {code}: {lines[-3:]}")
         await check_around_a_reset(o, ledger, "a restore that was given up" if given_up else "a restore")

@@ -1,17 +1,22 @@
 """The registry is lost under load and in the midst of waves, and is rebuilt from the nodes as the manual says."""
-import shutil
+import hashlib, os, shutil
 from asyncio import gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import now
-from episodes import standalone
+from episodes import heavy_standalone
 
 PROMISE = 1, 165
 
 
+def digests(folder):
+    return {f"{top}/{name}": hashlib.sha1(open(f"{top}/{name}", "rb").read()).digest() for top, _, names in os.walk(folder) for name in names}
+
+
 async def take_inventories(o, nodes):
-    files = [f"{o.c.dir}/{node}-{now():.0f}.inventory" for node in nodes]
+    files, before = [f"{o.c.dir}/{node}-{now():.0f}.inventory" for node in nodes], {node: digests(node.data) for node in nodes}
     for node, (code, text) in zip(nodes, await gather(*(o.c.offline("node", "inventory", file, "--data-dir", node.data) for node, file in zip(nodes, files)))):
         o.finding(PROMISE, code == 0, f"the inventory of {node} exited with {code}: {text[-400:]}")
+        o.finding(257, not (changed := digests(node.data).items() ^ before[node].items()), f"the inventory of {node} changed {sorted(dict(changed))}")
     return files
 
 
@@ -40,10 +45,10 @@ async def lose_and_rebuild(o, how):
     await come_to_rest(o)
     files = (await gather(take_inventories(o, c.nodes), empty_registry(o)))[0]
     code, text = await c.offline("registry", "rebuild", *files[:-1], "--registry", c.addresses(c.members))
-    o.finding(165, code == 1 and c.nodes[-1].name in text, f"a rebuild with no inventory of {c.nodes[-1]} exited with {code}: {text[-600:]}")
+    o.finding((165, 260), code == 1 and c.nodes[-1].name in text, f"a rebuild with no inventory of {c.nodes[-1]} exited with {code}: {text[-600:]}")
     code, text = await c.offline("registry", "rebuild", *files, *(["--export", export] if exported else []), "--registry", c.addresses(c.members))
     c.say(f"the rebuild after {how} exited with {code}: {text}", loud=True)
-    return o.finding(PROMISE, code == 0, f"a rebuild from every node's directory exited with {code}: {text[-600:]}") and await o.settle()
+    return o.finding(PROMISE, code == 0, f"a rebuild from every node's directory exited with {code}: {text[-600:]}") and o.finding(258, await o.settle(), "the cluster did not come back after a rebuild")
 
 
 async def rebuild_in_mid_wave(first, how):
@@ -62,16 +67,16 @@ async def rebuild_in_mid_wave(first, how):
         await gather(*map(load.read_back, list(load.created)))
 
 
-@standalone
+@heavy_standalone
 async def rebuild_after_a_stop(first):
     await rebuild_in_mid_wave(first, "TERM")
 
 
-@standalone
+@heavy_standalone
 async def rebuild_after_a_kill(first):
     await rebuild_in_mid_wave(first, "KILL")
 
 
-@standalone
+@heavy_standalone
 async def rebuild_after_a_power_cut(first):
     await rebuild_in_mid_wave(first, "power")

@@ -28,7 +28,7 @@ def unplayed(results, expected):
 
 
 def print_report(directory, evidence):
-    results, expected, promises = load(directory), deck.Queue(directory).expected(), judges.read_promises()
+    results, expected, promises = load(directory), deck.Queue(directory).expected(), judges.with_existing_tests(judges.read_promises())
     judged = {name: result for name, result in results.items() if result}
     tested, failures = collections.Counter(), collections.defaultdict(list)
     for name, result in judged.items():

@@ -3,7 +3,7 @@ import re
 from asyncio import gather, sleep
 from busy import come_to_rest, recorded_aside
 from cluster import SetUpFailed, now, sh
-from episodes import EPISODES, standalone
+from episodes import EPISODES, heavy_standalone
 from gateways import follow
 from operating import metrics
 
@@ -38,7 +38,7 @@ async def mostly_appends(load, streams, rate):
                 load.spawn(each, "request")
 
 
-@standalone
+@heavy_standalone
 async def rows_through_faults(first):
     """A thousand streams at factors 1 and 3 get an append every few seconds. All are tailed in one set, and some keep only their last events."""
     async with recorded_aside(first, nodes=4, members=3) as o:
@@ -69,7 +69,7 @@ async def rows_through_faults(first):
         await in_batches(load.read_back, streams)
 
 
-@standalone
+@heavy_standalone
 async def idle_links_close(first):
     """Every node has had a link to every other, and closes some. Streams must serve over new links, and fail over from a node that died meanwhile."""
     async with recorded_aside(first, nodes=KEPT_LINKS + 4, heap_mib=300, java_options=FRUGAL) as o:

@@ -49,7 +49,7 @@ class Sitting:
         await asyncio.sleep(5)
         while dealt:
             played, sound = await self.play(*dealt)
-            dealt = played and sound and self.queue.take(with_standalone=False)
+            dealt = played and sound and self.queue.take("loaded")
         async with asyncio.timeout(READ_BACK_SECONDS):
             await self.read_back(waves, sound)
             if sound:

@@ -3,7 +3,7 @@ import asyncio, subprocess
 from busy import busy_aside, come_to_rest
 from chaos import after, faults
 from cluster import HERE
-from episodes import standalone
+from episodes import heavy_standalone
 from load import Load
 
 
@@ -21,7 +21,7 @@ class TypeScriptLoad(Load):
         return await super().change(stream, "get" if op == "count" else op, amount, expected, self.random.choice(self.cluster.present() or self.cluster.nodes).name)
 
 
-@standalone
+@heavy_standalone
 async def typescript_through_faults(first):
     async with busy_aside(first, clients=TypeScriptLoad) as o:
         await faults(o, after(40), 1)

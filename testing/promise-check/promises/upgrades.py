@@ -3,7 +3,7 @@ import glob, os, shutil, uuid, zipfile
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import find_java, launcher, sh
-from episodes import standalone
+from episodes import heavy_standalone, standalone
 from load import path
 
 NEXT, LAST_RELEASE = "testing/releases/next", "23fa5ce3"
@@ -40,7 +40,7 @@ async def install_next_release(folder):
     return f"{folder}/bin/streamlift"
 
 
-@standalone
+@heavy_standalone
 async def upgrade_and_finalize(first):
     os.mkdir(folder := f"{first.c.dir}/next-release-{next(first.load.numbers)}")
     async with first.quietly():
@@ -48,7 +48,7 @@ async def upgrade_and_finalize(first):
     await roll_and_finalize(first, launcher(), newer)
 
 
-@standalone
+@heavy_standalone
 async def upgrade_from_the_last_release(first):
     await roll_and_finalize(first, await install_release(LAST_RELEASE, f"{first.c.dir}/last-release-{next(first.load.numbers)}"), launcher())
 
@@ -83,7 +83,7 @@ async def roll_and_finalize(first, older, newer):
         confirmed = (await finalizing)[0] == 0
         await o.settle()
         confirmed = confirmed or (await c.command("cluster", "finalize"))[0] == 0
-        o.finding(102, confirmed and (await c.status())["cluster_version"] == version + 1, "every server runs the newer release, and the version was not raised")
+        o.finding((102, 341), confirmed and (await c.status())["cluster_version"] == version + 1, "every server runs the newer release, and the version was not raised")
         for server in (node, member):
             await server.stop()
             c.release = older
@@ -137,4 +137,4 @@ async def restart_whole_cluster(o, commit):
         for servers in (c.nodes, c.members):
             await gather(*(server.stop("TERM") for server in servers))
         o.finding((70, 99), await o.restart(*c.servers) and await held() == before and await c.until(done, 90, 1), "after the upgrade, events differ or the wave does not end")
-        o.finding((99, 103), (version := (await c.status()).get("cluster_version")) == newest_version, f"a whole cluster of {commit} was restarted on this build, and has version {version}")
+        o.finding((99, 103, 345), (version := (await c.status()).get("cluster_version")) == newest_version, f"a whole cluster of {commit} was restarted on this build, and has version {version}")
