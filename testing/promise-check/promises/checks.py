@@ -3,15 +3,17 @@
 Every event is unique and every answer names positions, so there is no search: it builds the one sequence that all answers claim, and looks for a contradiction.
 """
 import bisect, collections, itertools, json
+from indexes import INFINITE, Highest, Spans, Times
 from waits import Circumstances, is_forced
 
 PROMPT = 3.0    # seconds that stand for "about a second at worst" (21, 28, 29, 44, 45)
 SLACK = 0.3     # added to each documented time, for the clients' own scheduling
 CLOCK_SLACK = 0.1  # seconds by which an event's time may miss its append
+TIME_TAKEN_OVER_SECONDS = 30  # guarantees.md: a leader repeats the stream's latest time if that is ahead of its clock by no more
 PLACE_IS_GONE = "nobody can tell whether"  # in the message of an "unknown" that no retry will change
 ALSO_JUDGES = {"api": 57, "set": 104, "batch": 164, "typescript": 168}  # an entry with such a field came over gRPC, from a set of tails, in a batch, or through that client
+ALSO_JUDGES_MARKS = {*ALSO_JUDGES, "saved"}
 SIGNS_OF_LOSS = (1, 11, 14, 15, 16, 25, 26, 43)
-INFINITE = float("inf")
 FAILED = {"refused", "unknown", "deleted", "lost"}
 ALLOWED = {"append": FAILED | {"ok", "conflict"}, "read": FAILED | {"ok", "no_such_stream"}, "change": FAILED | {"ok", "conflict", "wrong_epoch"}, "describe": FAILED | {"ok", "no_such_stream"},
            "tail": FAILED | {"closed", "broken"}, "meta": FAILED | {"ok", "conflict"}, "at": FAILED | {"ok"}, "saved": FAILED | {"ok"}}
@@ -27,49 +29,6 @@ def place(expected):
 def is_idle_removal(call):
     """Whether the removal of a default was told that there is none."""
     return call["r"] == "invalid" and "prefix" in call and not call["amount"]
-
-
-def union(spans):
-    merged = []
-    for t0, t1 in sorted(spans):
-        if merged and t0 <= merged[-1][1]:
-            merged[-1][1] = max(merged[-1][1], t1)
-        else:
-            merged.append([t0, t1])
-    return merged
-
-
-class Times:
-    """The times of a stream's events that have been seen, as runs in which they do not fall."""
-
-    def __init__(self, stamps):
-        self.positions = sorted(stamps)
-        self.values = [stamps[position] for position in self.positions]
-        self.falls = [index for index in range(1, len(self.values)) if self.values[index] < self.values[index - 1]]
-
-    def extremes(self, start, end):
-        """The earliest and the latest, from position `start` to before `end`."""
-        first, after = bisect.bisect_left(self.positions, start), bisect.bisect_left(self.positions, end)
-        if first >= after:
-            return INFINITE, -INFINITE
-        falls = self.falls[bisect.bisect_right(self.falls, first):bisect.bisect_left(self.falls, after)]
-        return min(self.values[index] for index in (first, *falls)), max(self.values[index - 1] for index in (*falls, after))
-
-
-class Highest:
-    """The highest value that anyone had been shown before a time."""
-
-    def __init__(self, points):
-        points = sorted(points)
-        self.times, self.values = [t for t, _ in points], list(itertools.accumulate((v for _, v in points), max))
-
-    def before(self, time):
-        index = bisect.bisect_left(self.times, time)
-        return self.values[index - 1] if index else 0
-
-    def first_above(self, value):
-        index = bisect.bisect_right(self.values, value)
-        return self.times[index] if index < len(self.times) else INFINITE
 
 
 def brief(entry):
@@ -103,7 +62,8 @@ class Verdict:
             self.hold(41, any(e["stream"] in recovery["streams"] and recovery["t0"] < e["t1"] and e["t0"] < recovery["t1"] for recovery in self.kinds["recovery"]), e["text"], at=e["t1"])
         self.wall = self.kinds["begin"][0].get("wall", 0) if self.kinds["begin"] else 0
         self.clock_errors = self.find_clock_errors()
-        self.downtime = union(span for who, spans in self.absences.items() if who.startswith("n") for span in spans)
+        self.downtime = Spans(span for who, spans in self.absences.items() if who.startswith("n") for span in spans)
+        self.away, self.stalls = {who: Spans(spans) for who, spans in self.absences.items()}, Spans((e["t0"], e["t1"]) for e in self.kinds["stall"])
         self.streams = streams
         self.check_defaults()
         self.check_listings()
@@ -182,7 +142,9 @@ class Verdict:
     def hold(self, promises, held, what, *evidence, at=None):
         promises = promises if isinstance(promises, tuple) else (promises,)
         first = evidence[0] if evidence else {}
-        for promise in {*promises, *first.get("saved", ()), *(also for mark, also in ALSO_JUDGES.items() if mark in first)}:
+        if not first.keys().isdisjoint(ALSO_JUDGES_MARKS):
+            promises = {*promises, *first.get("saved", ()), *(also for mark, also in ALSO_JUDGES.items() if mark in first)}
+        for promise in promises:
             self.tested[promise] += 1
             if not held:
                 time = at or evidence[0]["t0"]
@@ -191,11 +153,11 @@ class Verdict:
         return held
 
     def absent(self, via, t0, t1):
-        return any(began < t1 and t0 < ended for began, ended in self.absences.get(via, ()))
+        return via in self.away and self.away[via].meet(t0, t1)
 
     def took(self, t0, t1):
         """The time between, less any for which the clients themselves stood still."""
-        return t1 - t0 - (t1 - t0 > 1 and sum(max(0, min(t1, s["t1"]) - max(t0, s["t0"])) for s in self.kinds["stall"]))
+        return t1 - t0 - (t1 - t0 > 1 and self.stalls.within(t0, t1))
 
 
 class Stream:
@@ -405,7 +367,7 @@ class Stream:
                 self.hold(51, position >= self.length.before(time) - count, "more than max_count events were shown", entry, {"count": count})
             if 0 < age < NEVER:
                 stored = self.length.first_above(position)
-                unmeasured = sum(max(0, min(time, t1) - max(stored, t0)) for t0, t1 in self.verdict.downtime) if time - stored > age + 1 else 0
+                unmeasured = self.verdict.downtime.within(stored, time)
                 self.hold(51, time - stored <= age + 1 + SLACK + unmeasured, "an event outlived its age limit by over a second and the time for which a node was down", entry, {"age": age, "lived": round(time - stored, 2) if stored < time else 0, "down": round(unmeasured, 2)})
 
     def check_changes(self):
@@ -512,15 +474,16 @@ class Stream:
             self.hold(43, (first["nodes"], first["factor"], first["next"]) == (e["nodes"], e["factor"], e["next"]), "one epoch has two node lists", e, first)
 
     def check_times(self):
-        """An event's time is what some node's clock showed between its sending and its first sight."""
+        """An event's time is what some node's clock showed between its sending and its first sight, or else that of the event before it, if that is a little ahead."""
         verdict, stamps, by_wrong_clock = self.verdict, self.stamps, set()
         for position, stamp in sorted(stamps.items()) if verdict.wall else ():
             if position not in self.at:
                 continue
             sent, known = self.since[self.at[position][0] // 64], self.length.first_above(position)
             errors = [seconds for t0, t1, seconds in verdict.clock_errors if t0 < known and sent < t1]
-            fitting = [seconds for seconds in (0, *errors) if sent - CLOCK_SLACK < stamp / 1000 - verdict.wall - seconds < known + CLOCK_SLACK]
-            if any(fitting):
+            repeats = stamps.get(position - 1, stamp) == stamp and any(t0 < known for t0, _, _ in verdict.clock_errors)
+            fitting = [seconds for seconds in (0, *errors) if sent - CLOCK_SLACK < stamp / 1000 - verdict.wall - seconds < known + CLOCK_SLACK + TIME_TAKEN_OVER_SECONDS * repeats]
+            if any(fitting) or stamp / 1000 - verdict.wall > known + CLOCK_SLACK:
                 by_wrong_clock.add(position)
             may_fall = position in by_wrong_clock or position - 1 in by_wrong_clock
             self.hold(18, fitting and (may_fall or stamp >= stamps.get(position - 1, 0)), "an event's time is not what a node's clock showed during its append", self.at[position][1],

@@ -1,5 +1,5 @@
 """Real processes, each with a network namespace, a disk and a clock of its own, and the ways to harm them."""
-import asyncio, collections, json, mmap, os, shutil, signal, ssl, struct, subprocess, sys, time
+import asyncio, collections, contextlib, json, mmap, os, re, shutil, signal, ssl, struct, subprocess, sys, time
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 now = time.monotonic
@@ -98,6 +98,19 @@ def lose_sectors(file, writes, random):
     return len(writes)
 
 
+def hurry(pid):
+    """A killed process lasts until each thread has had a turn, and on busy cores the compiler's, which have a low priority, wait for seconds."""
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                os.setpriority(os.PRIO_PROCESS, int(thread), -10)
+
+
+def may_match(rule, source):
+    """A rule that lists no sources, or only those that it spares, is about all servers."""
+    return "saddr" not in rule or "saddr !=" in rule or source in re.findall(r"[\d.]+", rule)
+
+
 class Host:
     """A network namespace on the bridge."""
 
@@ -139,7 +152,7 @@ class Server(Host):
     async def filter(self, *rules, replace=False):
         began = now()
         await super().filter(*rules, replace=replace)
-        self.cluster.record(t="filter", who=self.name, rules=len(self.rules), t0=began, t1=now())
+        self.cluster.record(t="filter", who=self.name, harms=[server.name for server in self.cluster.servers if any(may_match(rule, server.ip) for rule in self.rules)], t0=began, t1=now())
 
     async def install(self):
         await self.plug_in()
@@ -215,6 +228,8 @@ class Server(Host):
         self.may_exit |= name in ("KILL", "TERM")
         if self.running:
             self.child.send_signal(getattr(signal, f"SIG{name}"))
+            if name == "KILL":
+                hurry(self.child.pid)
 
     async def stop(self, name="KILL", seconds=30):
         self.signal(name)

@@ -444,6 +444,7 @@ class Load:
             self.recent.append(append | {"ok": result == "ok"})
 
     async def run(self):
+        self.cluster.record(t="load", t0=now())
         for index, stream in enumerate(self.streams["quiet"]):
             self.spawn(self.tail(stream, 0, 86400, "java" if index % 2 else None), "standing tail")
         while self.sending:
