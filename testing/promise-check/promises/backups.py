@@ -28,7 +28,7 @@ async def loads_through_a_power_cut(o, promise, *command):
     for node in o.c.nodes:
         node.lose_unflushed_writes(o.random)
     await o.restart(*o.c.nodes)
-    await o.c.until(o.c.healthy, 60)
+    await o.until_ready()
     for _ in range(2):
         code, lines = await o.c.command(*command, "--unpaced")
         o.finding(promise, code == 0, f"{command} was interrupted, and then exited with {code}: {lines[-3:]}")

@@ -6,6 +6,8 @@ from load import Load, path
 from scopes import task_scope
 
 EPISODES, CARVE_OUTS, STANDALONE, LIGHT = {}, [], set(), set()
+# pacing.md lets a wave take two minutes over a long stream that is being written, unless it has a deadline. The check allows none more than one.
+LONG_GROUPS, LONG_WAVE_SECONDS = ("hot", "big", "xbig", "flood/", "handed/"), 25
 MAX_DESCRIBED = 100  # of one group at once. Only the cold streams are more
 
 
@@ -61,6 +63,7 @@ class Operator:
         c, names, upsets = self.c, [node.name for node in onto], self.upsets
         self.goals[group], self.reached[group] = (factor, names), None
         order = {"prefix": f"{group}/", "factor": factor} | ({"onto": names} if onto else {}) | ({"existing_only": True} if c.newest else {})
+        order |= {"finish_in_seconds": LONG_WAVE_SECONDS} if group.startswith(LONG_GROUPS) else {}
         status, wave = await c.ask("POST", "/v1/waves", order, seconds=0)
         if status != 200:
             await sleep(1)
@@ -146,7 +149,8 @@ class Operator:
 
     # Between episodes
 
-    async def settle(self):
+    async def mend(self):
+        """Ends every fault, and says whether all servers then serve."""
         c = self.c
         await c.heal()
         for server in c.servers:
@@ -167,7 +171,15 @@ class Operator:
                     break
             return self.finding(31, False, f"{server} does not serve again: {server.last_words()}")
         self.calm_since = min(self.calm_since, now())
-        if not all(await gather(*map(back, c.servers))):
+        return all(await gather(*map(back, c.servers)))
+
+    async def until_ready(self, seconds=60):
+        """For a cluster that cannot be healthy, since a restore has broken off."""
+        return all(await gather(*(self.c.until(lambda node=node: is_ready(node), seconds) for node in self.c.nodes)))
+
+    async def settle(self):
+        c = self.c
+        if not await self.mend():
             return False
         if not self.finding(31, await c.until(c.healthy, 90, 0.1), f"the cluster is not healthy 90 s after the fault: {summary(await c.status())}"):
             return False

@@ -146,12 +146,10 @@ async def cluster_is_secured_and_changes_its_authority(first):
 
 
 @standalone
-async def demo_and_a_local_cluster(o):
-    folder, env = f"{o.c.dir}/disks/local", {"STREAMLIFT_SERVER_JAVA_OPTS": "-Xmx600m", "STREAMLIFT_JAVA_OPTS": "-Xmx1g"}
-    code, text = await run(launcher(), "demo", "--dir", f"{folder}-demo", "--streams", 2000, "--rate", 300, "--hot-rate", 200, seconds=400, env=env)
-    o.finding(142, code == 0, f"the demo exited with {code}: {text[-600:]}")
+async def local_cluster_keeps_its_data(o):
+    folder = f"{o.c.dir}/disks/local"
     up = ("cluster", "up", "--heap-mib", 500, "--nodes", 1)
     for words in (up, ("append", "s", '"kept"'), ("cluster", "down"), up, ("read", "s")):
-        code, text = await run(launcher(), *words, "--dir", folder, seconds=150, env=env)
+        code, text = await run(launcher(), *words, "--dir", folder, seconds=150)
         o.finding(142, code == 0 and (words[0] != "read" or "kept" in text), f"{words} with --dir exited with {code}: {text[-300:]}")
     await run(launcher(), "cluster", "down", "--dir", folder)

@@ -84,7 +84,7 @@ async def break_off_a_restore(o, ledger, saved, folder):
     for node in c.nodes:
         node.lose_unflushed_writes(o.random)
     await o.restart(*c.nodes)
-    await c.until(c.healthy, 60)
+    await o.until_ready()
     held = await ledger.histories()
     unfinished = [stream for stream, events in held.items() if (await c.ask("GET", path(stream)))[0] == 200 and len(events or ()) < len(saved[stream])]
     if not unfinished:

@@ -1,5 +1,5 @@
 """A sitting is one process of a lane, with namespaces and a record of its own. It plays one standalone episode, or else starts the
-loaded cluster and plays on it until the queue has no more episodes for that. It takes none after one that broke off."""
+loaded cluster and plays one episode after another on it. It takes none after one that broke off."""
 import asyncio, gc, json, os, random, resource, subprocess, sys, traceback
 import cluster, deck, limits, load, results, wider
 from cluster import MissedItsMoment, SetUpFailed, now
@@ -7,12 +7,14 @@ from episodes import EPISODES, STANDALONE, Operator
 from scopes import task_scope
 
 SET_UP_SECONDS, READ_BACK_SECONDS = 300, 600
+LONGEST_SECONDS = 600  # or the streams, and with them each wave and the record, would grow all through a run
 LEAST_PATIENCE_SECONDS, PATIENCE_FACTOR = 480, 3  # after which an episode counts as hung
 
 
 class Sitting:
-    def __init__(self, directory, first_episode, seed, base_port, rate, hot_rate, verbose):
+    def __init__(self, directory, first_episode, seed, base_port, rate, hot_rate, verbose, minutes=None):
         self.queue, self.first_episode, self.seed = deck.Queue(os.path.dirname(directory)), first_episode, seed
+        self.last_deal = now() + (float("inf") if minutes else LONGEST_SECONDS)
         self.c = cluster.Cluster(directory, base_port, *(0, 0) if first_episode[0] in STANDALONE else (), verbose=verbose)
         self.load = wider.WiderLoad(self.c, random.Random(f"load {seed} {first_episode}"), rate, hot_rate)
         self.o = Operator(self.c, self.load, random.Random(f"{seed} {first_episode}"))
@@ -49,7 +51,7 @@ class Sitting:
         await asyncio.sleep(5)
         while dealt:
             played, sound = await self.play(*dealt)
-            dealt = played and sound and self.queue.take("loaded")
+            dealt = played and sound and now() < self.last_deal and self.queue.take("loaded")
         async with asyncio.timeout(READ_BACK_SECONDS):
             await self.read_back(waves, sound)
             if sound:
