@@ -145,12 +145,22 @@ async def feed_through_a_forced_recovery(first):
             await post(o, lone, "lost")
             await following.gets(lone, (2, "lost"))
             await recover_from(o, owner, older)
-            cut = len(await read_all(c, lone))
             await post(o, lone, "new")
-            arrived = await following.gets(lone, (cut, "new"))
-            given = following.of(lone)
-            told = [at for at, each in enumerate(given) if each[:2] == ("recovered", cut)]
-            o.finding((156, 197), arrived and told and told[0] < given.index((cut, "new")), f"a recovery cut {lone} at {cut}, another event took that position, and a group was given {given}")
+            events = [(e["position"], e["data"]) for e in await read_all(c, lone)]
+            await following.gets(lone, events[-1])
+            o.finding((156, 197), copy_from(following.of(lone)) == dict(events), f"after a recovery {lone} has {events}, and a group was given {following.of(lone)}")
+
+
+def copy_from(given):
+    """What a handler holds that does as feed.md says."""
+    held, epochs = {}, set()
+    for first, *rest in given:
+        if first != "recovered":
+            held[first] = rest[0]
+        elif (epoch := rest[1]) not in epochs:
+            epochs.add(epoch)
+            held = {position: data for position, data in held.items() if position < rest[0]}
+    return held
 
 
 async def recover_from(o, node, older):

@@ -1,16 +1,31 @@
 """The open bugs that a run is expected to meet. Each case names its entry of docs/known-issues.md, and holds only under that entry's conditions, as the record shows them.
 
-All are about answers that come late or not at all. No wrong answer is ever known. Delete a case when its entry goes.
+No loss or wrong answer is ever known. Delete a case when its entry goes.
 """
 import bisect, collections
-from checks import INFINITE, SLACK
+from checks import INFINITE, PROMPT, SLACK
 
 Failure = collections.namedtuple("Failure", "promise episode what time entries")
 
-COLD_SECONDS = 30
-SATURATED_IDLE_SHARE, SATURATED_ANSWER_SECONDS = 0.05, 4
+SLOW_START = "A node is slow just after it starts"
+SHORT_OF_CPU = "Nodes that are short of CPU answer in seconds"
+ISOLATED = "An isolated node ends a whole gRPC BatchAppend"
+FILLED_DISK = "Copies go to a disk that another program has nearly filled"
+
+COLD_SECONDS, AT_ONCE_SECONDS = 30, 10
+SATURATED_IDLE_SHARE, SATURATED_ANSWER_SECONDS = 0.1, 4
 CUT_OFF_LASTS_SECONDS = 15  # after the heal, until the node has found its peers and the Node.js client has missed its next ping
-LATE_HTTP_ANSWER, ENDED_GRPC_CALL = "a running node took over", ("a running node broke off a gRPC", "a subscription ended though its own node ran")
+
+# The first words of the failures in checks.py.
+LATE_HTTP_ANSWER = "a running node took over"
+WAIT_BESIDE_A_MAJORITY = "a stream with a majority up and connected did not serve", f"a tail owed an event for over {PROMPT} s while"
+ENDED_GRPC_CALL = ("a running node broke off a gRPC", "a subscription ended though its own node ran")
+
+
+def span_of(failure):
+    """From when until when a caller waited."""
+    call, details = failure.entries[:2]
+    return (failure.time, failure.time + details["seconds"]) if call["t"] == "tail" else (call["t0"], call["t1"])
 
 
 class Situation:
@@ -24,12 +39,18 @@ class Situation:
         self.starts = [(e["who"], e["t0"], min((t1 for _, t1 in verdict.absences.get(e["who"], ()) if t1 > e["t0"]), default=e["t0"])) for e in kinds["start"]]
         self.filters, until = [], {}
         for e in sorted(kinds["filter"], key=lambda e: -e["t0"]):
-            self.filters.append((e["who"], e.get("harms", [f"n{i}" for i in range(1, 6)] if e.get("rules") else []), e["t0"], until.get(e["who"], INFINITE)))
+            self.filters.append((e["who"], e["harms"], e["t0"], until.get(e["who"], INFINITE)))
             until[e["who"]] = e["t1"]
 
     def is_cold(self, node, t0, t1):
-        """It has just started, or the load has, whose requests it has yet to compile the code for."""
-        return (self.load_began < INFINITE and t0 < self.load_began + COLD_SECONDS) or any(who == node and began < t1 and t0 < served + COLD_SECONDS for who, began, served in self.starts)
+        return self.load_is_new(t0) or any(who == node for who, _ in self.recent_starts(t0, t1))
+
+    def load_is_new(self, time):
+        """No node has compiled the code for its requests yet."""
+        return time < self.load_began + COLD_SECONDS < INFINITE
+
+    def recent_starts(self, t0, t1):
+        return [(who, began) for who, began, served in self.starts if who in self.nodes and began < t1 and t0 < served + COLD_SECONDS]
 
     def is_saturated(self, t0, t1):
         seconds = self.cores[bisect.bisect_left(self.cores, t0, key=lambda e: e["t1"]):bisect.bisect_left(self.cores, t1, key=lambda e: e["t0"])]
@@ -44,13 +65,26 @@ class Situation:
         return 2 * len(self.nodes - (lost - {node})) <= len(self.nodes)
 
 
-def slow_after_a_start(failure, situation):
-    return failure.what.startswith(LATE_HTTP_ANSWER) and situation.is_cold((call := failure.entries[0])["via"], call["t0"], call["t1"])
+def late_answer_of_a_cold_node(failure, situation):
+    return failure.what.startswith(LATE_HTTP_ANSWER) and situation.is_cold(failure.entries[0]["via"], *span_of(failure))
 
 
-def short_of_cpu(failure, situation):
-    return (failure.what.startswith(LATE_HTTP_ANSWER) and failure.entries[1]["seconds"] <= SATURATED_ANSWER_SECONDS + SLACK
-            and situation.is_saturated(failure.entries[0]["t0"], failure.entries[0]["t1"]))
+def wait_beside_cold_nodes(failure, situation):
+    """Most nodes have started at once, or one has and there is no core for it."""
+    if not failure.what.startswith(WAIT_BESIDE_A_MAJORITY):
+        return False
+    t0, t1 = span_of(failure)
+    starts = situation.recent_starts(t0, t1)
+    at_once = max((len({who for who, began in starts if 0 <= began - first < AT_ONCE_SECONDS}) for _, first in starts), default=0)
+    return situation.load_is_new(t0) or 2 * at_once > len(situation.nodes) or (bool(starts) and situation.is_saturated(t0, t1))
+
+
+def late_answer_on_saturated_cores(failure, situation):
+    return failure.what.startswith(LATE_HTTP_ANSWER) and failure.entries[1]["seconds"] <= SATURATED_ANSWER_SECONDS + SLACK and situation.is_saturated(*span_of(failure))
+
+
+def repair_onto_a_disk_that_others_have_filled(failure, situation):
+    return failure.episode == "repair_spares_a_full_disk" and failure.what.endswith("on a disk that is 92% full")
 
 
 def isolated_node_ends_calls(failure, situation):
@@ -58,11 +92,13 @@ def isolated_node_ends_calls(failure, situation):
             and situation.was_cut_off(call["via"], call["t1"] - CUT_OFF_LASTS_SECONDS, call["t1"]))
 
 
-CASES = {"A node is slow just after it starts": slow_after_a_start,
-         "Nodes that are short of CPU answer in seconds": short_of_cpu,
-         "An isolated node ends a whole gRPC BatchAppend": isolated_node_ends_calls}
+CASES = [(SLOW_START, late_answer_of_a_cold_node),
+         (SLOW_START, wait_beside_cold_nodes),
+         (SHORT_OF_CPU, late_answer_on_saturated_cores),
+         (ISOLATED, isolated_node_ends_calls),
+         (FILLED_DISK, repair_onto_a_disk_that_others_have_filled)]
 
 
 def issue_of(failure, situation):
     """The title of its entry, or None if the failure is new."""
-    return next((title for title, applies in CASES.items() if applies(failure, situation)), None)
+    return next((title for title, applies in CASES if applies(failure, situation)), None)

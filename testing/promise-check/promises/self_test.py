@@ -1,11 +1,16 @@
 """Tests the check itself, with no cluster."""
 import asyncio, random, tempfile, unittest
-import checks, cluster, deck, doctored, judges, lanes, load, report, results
+import checks, cluster, deck, doctored, judges, known, lanes, load, report, results
+from known import ISOLATED, SHORT_OF_CPU, SLOW_START
 from scopes import task_scope
 
 
 def result_of(*entries):
     return results.judge([checks.Verdict([{"t": "begin", "t0": 0}, *entries])])
+
+
+def start(node, time):
+    return {"t": "start", "who": node, "t0": time}
 
 
 def played(name):
@@ -62,6 +67,40 @@ class ExitCode(unittest.TestCase):
         for code, other in ((0, result_of(played("storm"))), (1, result_of(played("storm"), failed)), (1, result_of(failed)), (2, result_of()), (2, None),
                             (2, result_of(played("storm"), {"t": "harness", "t0": 1, "text": "a driver ended"}))):
             self.assertEqual(code, report.exit_code({"a": clean, "b": other}, ["calm", "storm"]))
+
+
+class KnownCases(unittest.TestCase):
+    """Three nodes started at 0, and the load at 10. Whatever fails does so at 100."""
+
+    CALL = {"t": "read", "s": "s", "via": "n1", "from": 0, "limit": 1, "back": False, "ev": [], "r": "ok", "t0": 100, "t1": 104}
+    BUSY = [{"t": "cores", "idle": 0, "t0": time, "t1": time + 1} for time in range(100, 110)]
+
+    def issues(self, *entries):
+        began = [{"t": "load", "t0": 10}, *(start(node, 0) for node in ("n1", "n2", "n3"))]
+        return {failure["known"] for failure in result_of(*began, *entries)["failures"]}
+
+    def test_each_names_an_entry_of_the_manual(self):
+        with open(f"{judges.TOP}/docs/known-issues.md") as file:
+            self.assertLessEqual({f"### {title}\n" for title, _ in known.CASES}, set(file))
+
+    def test_a_late_answer_is_known_only_from_a_cold_node_or_within_4_s_on_saturated_cores(self):
+        for issue, entries in ((None, [self.CALL]), (SLOW_START, [self.CALL, start("n1", 71)]), (None, [self.CALL, start("n1", 69)]), (None, [self.CALL, start("n2", 99)]),
+                               (SHORT_OF_CPU, [self.CALL, *self.BUSY]), (None, [self.CALL | {"t1": 105}, *self.BUSY])):
+            self.assertEqual({issue}, self.issues(*entries))
+
+    def test_a_wait_is_known_only_after_a_start_of_most_nodes_or_one_on_saturated_cores(self):
+        waited = self.CALL | {"via": "java"}, {"t": "window", "name": "", "promise": 28, "t0": 99, "t1": 110, "changes": [], "down": [], "streams": ["s"]}
+        for issue, entries in ((None, self.BUSY), (None, [start("n2", 90)]), (SLOW_START, [start("n2", 90), *self.BUSY]),
+                               (SLOW_START, [start("n2", 90), start("n3", 81)]), (None, [start("n2", 90), start("n3", 79)])):
+            self.assertEqual({issue}, self.issues(*waited, *entries))
+
+    def test_an_ended_grpc_call_is_known_only_from_a_node_that_was_cut_off(self):
+        ended = self.CALL | {"api": "grpc", "r": "unknown", "wire": "broken", "why": "14 UNAVAILABLE"}
+        for issue, harms, healed in ((ISOLATED, ["n2", "n3"], 90), (None, ["n2"], 90), (None, ["n2", "n3"], 88)):
+            self.assertEqual({issue}, self.issues(ended, *({"t": "filter", "who": "n1", "harms": each, "t0": time, "t1": time} for each, time in ((harms, 70), ([], healed)))))
+
+    def test_a_wrong_answer_is_never_known(self):
+        self.assertIn(None, self.issues(self.CALL | {"ev": [[0, 64, 1]]}, start("n1", 99), *self.BUSY))
 
 
 class BrokenOffEpisode(unittest.IsolatedAsyncioTestCase):
