@@ -3,18 +3,18 @@ import asyncio, collections, copy, itertools, json, math, os, signal, subprocess
 from asyncio import gather, sleep
 from chaos import after, faults
 from cluster import SetUpFailed, launcher, now
-from episodes import episode
+from episodes import heavy_standalone
 from erasing import ERASURE, FOREIGN, GROUPS, Erasing
 from load import seen
 
 PROMISE, PREFIX = 156, "follow/"
+ALSO_JUDGED = dict.fromkeys(("skipped", "truncated", "deleted", "told"), (196,)) | {"arrives": (202,)}  # by the kind of comparison
 CATCH_UP_SECONDS = 60  # the guide gives half a minute for a notice, and twelve seconds for a dead worker's partitions
 
 
-@episode
+@heavy_standalone
 async def feed_through_faults(first, seconds=45):
     async with first.aside(nodes=4, members=3) as o:
-        o.c.java_host = first.c.java_host
         run = Following(o)
         try:
             await run.set_up()
@@ -26,10 +26,11 @@ async def feed_through_faults(first, seconds=45):
         (tested, broken), (tested_late, broken_late) = judge(record, "pair"), judge(record, "late")
         tested, broken = tested + tested_late, broken + broken_late
         for text in broken[:50]:
-            first.finding(PROMISE, False, text)
+            first.finding((PROMISE, *ALSO_JUDGED.get(text.partition(":")[0], ())), False, text)
         for failure in [entry for entry in record if entry["t"] == "harness"]:
             first.c.record(**failure)
-        first.c.record(t="tested", counts={PROMISE: tested.total()})
+        for kind, count in tested.items():
+            first.c.record(t="tested", counts=dict.fromkeys((PROMISE, *ALSO_JUDGED.get(kind, ())), count))
         first.c.say("the feed:", dict(tested), "broken:", len(broken), loud=True)
         if not broken and (missed := unnoticed(record)):
             raise SetUpFailed(f"the feed's judge passes a record with {missed}")
@@ -85,12 +86,10 @@ class Following(Erasing):
             return [json.loads(line) for line in file]
 
     async def end(self):
-        for task in list(self.load.tasks):
-            task.cancel()
+        await self.load.disconnect()
         for worker in self.workers:
             self.stop(worker, signal.SIGKILL)
         await gather(*self.readers)
-        self.load.java.kill()
 
     # The workers
 
