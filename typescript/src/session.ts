@@ -153,7 +153,8 @@ export class Session {
     await new Promise(setImmediate);
     let body = this.#nextBody() ?? (probes ? idle.body : undefined);
     for (; body !== undefined; body = this.#nextBody()) {
-      await this.#send({ ...idle, body, patienceMillis: STEERING_PATIENCE_MILLIS });
+      const excusesOwnWork = this.purpose.sendsHeartbeats ?? false;
+      await this.#send({ ...idle, body, patienceMillis: STEERING_PATIENCE_MILLIS, excusesOwnWork });
     }
     this.#steering = undefined;
   }

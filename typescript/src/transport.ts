@@ -20,6 +20,9 @@ const MOST_BYTES_AHEAD = 4 << 20;
 /** An answer that has begun shares the link with others, and TCP can take this long to repair its losses. */
 const STALLED_ANSWER_MILLIS = 10_000;
 
+/** A node waits this long for a worker's item. */
+const MOST_EXCUSED_MILLIS = 60_000;
+
 const PROBE_PATH = "/readyz";
 const PROBE_PATIENCE_MILLIS = 3_000;
 
@@ -38,6 +41,8 @@ export interface Request {
   inBatch?: string | undefined;
   /** May take part of an answer, change the body to ask for the rest, and give the refusal that makes another attempt necessary. */
   review?: (answer: object) => Failure | undefined;
+  /** Whether its patience stands still while this thread is busy, as it is while a handler blocks it. */
+  excusesOwnWork?: boolean;
 }
 
 export class Failure {
@@ -124,8 +129,10 @@ export class Transport implements Prober {
           finish(request.answerHas in json ? json : this.#failureOf(node, response, parts));
         });
       });
+      const atStart = request.excusesOwnWork ? performance.eventLoopUtilization() : undefined;
       const expire = (time = performance.now()) => {
-        const silentUntil = silentSince + patienceMillis;
+        const busyMillis = atStart ? performance.eventLoopUtilization(atStart).active : 0;
+        const silentUntil = silentSince + patienceMillis + Math.min(busyMillis, MOST_EXCUSED_MILLIS);
         if (time >= due) abort(overdue);
         else if (time >= silentUntil) abort(`no answer within ${patienceMillis} ms`);
         else timer = setTimeout(expire, Math.ceil(Math.min(due - time, silentUntil - time)));

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import {
   type AppendOptions,
@@ -230,7 +231,7 @@ test("a worker that reconnects names its group's incarnation, and ends if that g
 });
 
 /** A node that sends a worker three items of as many streams, and then ends its next worker. */
-async function feeding(acknowledged: Answer = json(200, { unacknowledged: 0 })) {
+async function feeding(acknowledged = json(200, { unacknowledged: 0 })) {
   const acknowledgements: string[] = [];
   let workers = 0;
   const node = await fakeNode((response, body, request) => {
@@ -261,6 +262,23 @@ test("an acknowledgement that is over the limit waits for as long as the node as
   await worker.ended.catch(String);
   const [first = 0, second = 0] = times;
   assert.ok(second - first >= 990, `it was repeated after ${second - first} ms`);
+});
+
+test("an acknowledgement is not given up for the time that handlers have kept the thread", async () => {
+  let answer: (() => void) | undefined;
+  const { acknowledgements, client } = await feeding((response) => {
+    const acknowledge = () => void json(200, { unacknowledged: 0 })(response);
+    if (answer) acknowledge();
+    else answer = acknowledge;
+  });
+  const worker = await client.joinGroup("g", {}, String);
+  await eventually("one is under way", () => answer !== undefined);
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3_000);
+  await sleep(200);
+  answer?.();
+  worker.close();
+  await worker.ended;
+  assert.equal(acknowledgements.filter((body) => body === acknowledgements[0]).length, 1);
 });
 
 test("a worker acknowledges the items that follow a slow one", async () => {
