@@ -3,8 +3,8 @@ import os, uuid
 from asyncio import gather
 from busy import drivers
 from chaos import after
-from cluster import SetUpFailed
-from episodes import episode
+from cluster import MissedItsMoment, SetUpFailed
+from episodes import standalone
 from ledger import Ledger, tail
 from load import path
 
@@ -32,10 +32,14 @@ async def check_command(o, ledger, file):
                 out.write(f"{checked}\r\n")
             code, lines = await o.c.command("tail", stream, "--checkpoint", file, "--limit", 1, seconds=20)
             right = lines[:1] and lines[0]["data"] == history[position + 1] if history.get(position) == data and code == 0 else history.get(position) != data and code == 1
-            o.finding(152, right, f"`tail --checkpoint` after position {position} of {stream} exits {code}: {str(lines)[:200]}")
+            o.finding((152, 213), right, f"`tail --checkpoint` after position {position} of {stream} exits {code}: {str(lines)[:200]}")
+            if code == 0 and lines[-1]["position"] + 1 in history:
+                following = lines[-1]["position"] + 1
+                code, lines = await o.c.command("tail", stream, "--checkpoint", file, "--limit", 1, seconds=20)
+                o.finding(215, code == 0 and lines[0]["position"] == following, f"a second run of `tail --checkpoint` should go on at {following}, and exits {code}: {str(lines)[:200]}")
 
 
-@episode
+@standalone
 async def checked_tails_after_a_recovery(first):
     async with first.aside() as o:
         c, node, ledger = o.c, o.node(), Ledger(o, [f"p/{i}" for i in range(12)])
@@ -80,11 +84,11 @@ async def break_off_a_restore(o, ledger, saved, folder):
     for node in c.nodes:
         node.lose_unflushed_writes(o.random)
     await o.restart(*c.nodes)
-    await c.until(c.healthy, 60)
+    await o.until_ready()
     held = await ledger.histories()
     unfinished = [stream for stream, events in held.items() if (await c.ask("GET", path(stream)))[0] == 200 and len(events or ()) < len(saved[stream])]
     if not unfinished:
-        raise SetUpFailed("the restore left no stream unfinished")
+        raise MissedItsMoment("the restore left no stream unfinished")
 
     async def try_to_append(stream):
         for expected in (None, len(held[stream] or ())):
@@ -102,11 +106,11 @@ async def break_off_a_restore(o, ledger, saved, folder):
 async def restore_in_two_runs(first, given_up):
     folder = f"{first.c.dir}/positions-{next(first.load.numbers)}"
     ledger, saved = await back_up_and_go_on(first, folder)
-    async with first.aside() as o, drivers(first, o):
+    async with first.aside() as o, drivers(o):
         unfinished = await break_off_a_restore(o, ledger, saved, folder)
         if given_up:
             code, _ = await o.c.command("stream", "confirm-reset", "--all")
-            o.finding(153, code == 1 and not await ledger.write(unfinished[0]), f"a plain confirm-reset exits {code} beside an unfinished restore, or gives it up")
+            o.finding((153, 249), code == 1 and not await ledger.write(unfinished[0]), f"a plain confirm-reset exits {code} beside an unfinished restore, or gives it up")
         code, lines = await o.c.command(*(("stream", "confirm-reset", "--all", "--give-up-restore") if given_up else ("backup", "restore", folder, "--unpaced")))
         o.finding((90, 153), code == 0 and (given_up or await ledger.histories() == saved), f"a restore broke off, and the command that ends it exits {code}: {lines[-3:]}")
         await check_around_a_reset(o, ledger, "a restore that was given up" if given_up else "a restore")
@@ -115,11 +119,11 @@ async def restore_in_two_runs(first, given_up):
             await check_command(o, ledger, f"{o.c.dir}/checkpoint")
 
 
-@episode
+@standalone
 async def checked_tails_after_a_restore(o):
     await restore_in_two_runs(o, given_up=False)
 
 
-@episode
+@standalone
 async def restore_is_given_up(o):
     await restore_in_two_runs(o, given_up=True)

@@ -3,7 +3,7 @@ import re
 from asyncio import gather, sleep
 from checks import SLACK
 from cluster import SetUpFailed, now
-from episodes import carve_out, episode
+from episodes import carve_out, episode, standalone
 from load import path
 
 RESTLESS_SECONDS = 25
@@ -110,7 +110,7 @@ async def maintenance_of_many(o):
         await o.c.ask("DELETE", f"/v1/nodes/{node}/maintenance")
 
 
-@episode
+@standalone
 async def maintenance_holds_repair_off(o):
     async with o.aside(nodes=4) as o:
         c, stream = o.c, await o.own_stream(3, recorded=False)
@@ -127,10 +127,10 @@ async def maintenance_holds_repair_off(o):
             raise SetUpFailed("the first member does not lead")
         await c.command("settings", "--grace-seconds", 3)
         code, lines = await c.command("node", "maintenance", node, "--for", "10m")
-        o.finding(167, code == 0 and (await c.listed(node)).get("maintenance_seconds_left"), f"the maintenance of {node} is not shown: {lines}")
+        o.finding((167, 311), code == 0 and (await c.listed(node)).get("maintenance_seconds_left"), f"the maintenance of {node} is not shown: {lines}")
         o.finding(167, await c.until(lambda: leads(False), 10), f"{node} is in maintenance, and led {stream} for 10 s more")
         await node.stop()
         o.finding(167, not await c.until(replaced, 14, 0.5), f"{node} is in maintenance, and repair replaced it")
-        o.finding(167, (await o.post(stream, "without it"))[0] == 200, f"{stream} takes no append while {node} is down for maintenance")
+        o.finding((167, 310), (await o.post(stream, "without it"))[0] == 200, f"{stream} takes no append while {node} is down for maintenance")
         await c.command("node", "maintenance", node, "--end")
-        o.finding((32, 167), await c.until(replaced, 30, 0.5), f"30 s after the maintenance of {node} had ended, repair has not replaced it")
+        o.finding((32, 167, 309), await c.until(replaced, 30, 0.5), f"30 s after the maintenance of {node} had ended, repair has not replaced it")
