@@ -16,3 +16,7 @@ Two designs were dropped before they were built. Promoting a reader for one quic
 **Test.** `TailMemoryTest.aFastReaderThatIsFarBehindPassesReadersThatHaveShownThemselvesSlow`.
 
 **Cost.** While others need the room, about a quarter fewer slow readers are served at once.
+
+**A later try, which was taken back.** New readers were tried from both ends of their queue, and room was kept for readers that had been quick. Unit tests passed, but the real tail got 3, 0 and 0 of its 20 events in 30 s.
+A trace showed two reasons. Tails that share a subscription leave it last first, so their order in the queue is not that of their arrival. And the slow readers took several batches each within 3 s, probably into their sockets' buffers. So they counted as quick, and used the room that was kept: untried readers got 4 of 70 turns.
+A fix must measure what the reader has acknowledged, and not what its socket has taken.

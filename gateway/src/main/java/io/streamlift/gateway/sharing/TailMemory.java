@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -84,7 +83,7 @@ public final class TailMemory {
     private final Executor later;
     private final Set<Holder> holders = new LinkedHashSet<>();
     private final Map<Object, Long> paidByCaller = new HashMap<>();
-    private final Map<QueueKey, SequencedSet<Holder>> queues = new LinkedHashMap<>();
+    private final Map<QueueKey, Set<Holder>> queues = new LinkedHashMap<>();
 
     /** How many untried readers wait on each shared connection. */
     private final Map<Object, Integer> untriedByConnection = new HashMap<>();
@@ -94,9 +93,6 @@ public final class TailMemory {
 
     /** When a reader that is not known to be slow last waited for room. */
     private long otherWaitedNanos;
-
-    /** When such a reader last took a large batch. */
-    private long quickBatchNanos;
 
     /** All that has ever been admitted for readers that did not keep up. */
     private long admittedBytes;
@@ -117,7 +113,6 @@ public final class TailMemory {
         this.clock = clock;
         this.later = later;
         otherWaitedNanos = clock.getAsLong() - YIELD_NANOS;
-        quickBatchNanos = otherWaitedNanos;
     }
 
     /** A timer that fires late shows that this process stood still. No reader could read then, so the task waits until they have had time. */
@@ -163,16 +158,10 @@ public final class TailMemory {
                 && clock.getAsLong() - otherWaitedNanos < YIELD_NANOS;
     }
 
-    /**
-     * Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. Slow and
-     * untried readers also leave room for two batches, while one that is far behind is taking its own quickly.
-     */
+    /** Large batches leave room for small ones, each caller for the others, and readers that may be slow for those that keep up. */
     private long roomNeeded(Holder holder, long bytes) {
-        boolean leavesRoomForQuickOnes = bytes > SMALL_BYTES
-                && (holder.isSlow() || !holder.hasRead)
-                && clock.getAsLong() - quickBatchNanos < STALL_NANOS;
         return bytes
-                + Math.min(bytes, capacity / 8) * (leavesRoomForQuickOnes ? 3 : 1)
+                + Math.min(bytes, capacity / 8)
                 + paidByCaller.getOrDefault(holder.caller, 0L) / 4
                 + (holder.keepsUp ? 0 : capacity / 4 * Math.min(bytes, SMALL_BYTES) / SMALL_BYTES);
     }
@@ -208,9 +197,6 @@ public final class TailMemory {
             for (var entry : new LinkedHashMap<>(queues).entrySet()) {
                 Holder first = entry.getValue().iterator().next();
                 if (fits(first, first.wantedBytes)) {
-                    if (!first.hasRead && !first.hasJumpedQueue) {
-                        letNewestJump(first, entry.getValue());
-                    }
                     first.leaveQueue();
                     first.reserve(first.wantedBytes);
                     first.wantedBytes = 0;
@@ -223,19 +209,6 @@ public final class TailMemory {
             }
         }
         return wakes;
-    }
-
-    /**
-     * Makes the newest of the untried readers the next after the first. Only a batch shows whether a reader is slow, which may take many
-     * seconds. So they are tried from both ends of their queue, and one that comes just before or just after a crowd need not wait for it.
-     */
-    private static void letNewestJump(Holder first, SequencedSet<Holder> queue) {
-        Holder newest = queue.getLast();
-        if (newest.queuedNanos - first.queuedNanos > 0) {
-            newest.hasJumpedQueue = true;
-            queue.addFirst(newest);
-            queue.addFirst(first);
-        }
     }
 
     private void checkSoon() {
@@ -334,7 +307,6 @@ public final class TailMemory {
         private long reservedNanos;
         private long queuedNanos;
         private boolean hasRead;
-        private boolean hasJumpedQueue;
 
         /** {@link #admittedBytes} when it came to the head of its queue. */
         private long admittedBeforeItsTurn;
@@ -422,9 +394,6 @@ public final class TailMemory {
                                 ? PROOF_OF_SPEED_BYTES
                                 : slowForBytes - charge.bytes);
                 batchBegunNanos = progressNanos;
-                if (!isSlow() && !keepsUp && charge.bytes > SMALL_BYTES) {
-                    quickBatchNanos = progressNanos;
-                }
                 if (charges.isEmpty()) {
                     busyNanos = progressNanos - changedNanos;
                     changedNanos = progressNanos;

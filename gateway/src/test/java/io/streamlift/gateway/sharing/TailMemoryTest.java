@@ -58,40 +58,6 @@ class TailMemoryTest {
     }
 
     @Test
-    void aFastReaderThatComesJustAfterACrowdOfSlowOnesDoesNotWaitUntilAllHaveBeenTried() {
-        List<Reader> slow = crowd("app", 300);
-        nowNanos += 1_000_000;
-        Reader fast = new Reader("app", new Charge(MIB));
-
-        readSlowly(slow, 1);
-
-        for (int batch = 0; batch < 10; batch++) {
-            assertThat(fast.holds).as("batch %d", batch).isTrue();
-            fast.take();
-            fast.offer();
-            check();
-        }
-    }
-
-    @Test
-    void aStreamOfNewcomersDoesNotKeepTheOldestReaderWaiting() {
-        List<Reader> readers = new ArrayList<>(crowd("app", 30));
-        Reader oldest = readers.getLast();
-
-        for (int step = 0; step < 60 && !oldest.holds; step++) {
-            nowNanos += 1_000_000;
-            readers.addAll(crowd("app", 2));
-            readers.stream()
-                    .filter(reader -> reader.holds)
-                    .findFirst()
-                    .orElseThrow()
-                    .take();
-        }
-
-        assertThat(oldest.holds).isTrue();
-    }
-
-    @Test
     void slowReadersStillGetTurnsBesideACrowdOfFastOnes() {
         Reader slow = new Reader("app", new Charge(MIB));
         nowNanos += TailMemory.STALL_NANOS;
