@@ -16,7 +16,7 @@ launch() {
   mkdir -p "$dir"
   printf '%s\n' "${@:4}" >"$dir/arguments"
   # A build only replays a fuzz test's inputs, so Jazzer need not instrument anything.
-  if { time in_module "$2" "-Xmx$3g" $java_options -Djazzer.hooks=false -Dstreamlift.coldApis=true "-Dstreamlift.logs=$dir/cluster-logs" \
+  if { time in_module "$2" "-Xmx$3g" $java_options -Djazzer.hooks=false -Dstreamlift.quickStart=true "-Dstreamlift.logs=$dir/cluster-logs" \
     "-Dstreamlift.version=$(sed -n 's|^  <version>\(.*\)</version>|\1|p' "$root/pom.xml")" \
     org.junit.platform.console.ConsoleLauncher execute --disable-banner --disable-ansi-colors --details=testfeed \
     --reports-dir "$dir" "${@:4}" >"$dir/output.log" 2>&1; } 2>"$dir/time" && [ -f "$dir/TEST-junit-jupiter.xml" ]; then

@@ -62,3 +62,45 @@ The first two need a training run against a cluster, and a step of 5 s. The JVM 
 ## Idle streams
 
 A node with cores and heap to spare now also moves 8,000 idle streams, so that a move's code is optimized and not only loaded. [what-a-move-costs-a-node.md](what-a-move-costs-a-node.md) has the gain and the price.
+
+## HTTP and gRPC
+
+**Problem.** The rehearsal left both out, and [their first requests took seconds](bugs/first-http-and-grpc-requests-take-seconds.md) on busy cores. These are the milliseconds of processor time that the APIs' threads spent on a node's first request of each kind, in one run each on a crowded machine:
+
+| | cold | warmed up | a second request |
+|---|---|---|---|
+| An HTTP append | 104 | 11 | 5 |
+| An HTTP tail | 48 | 9 | 10 |
+| A gRPC BatchAppend | 360 | 16 | 10 |
+| A gRPC read | 22 | 11 | 10 |
+
+| option | |
+|---|---|
+| Preload the jars of Netty, Jackson and protobuf | Not built. Most of their classes are never used, and it links no lambda. |
+| Send requests through the node's own port | Not built. They would need a token and a cluster that answers, and could store nothing. They could begin only once the node serves. |
+| Serve them from the rehearsal's cluster | Not built. That takes 3 s to set up, and `--no-warm-up` would skip it. |
+| **A second instance of the APIs on loopback, over a stand-in for a node** | It needs nothing, so it runs while the node replays its journal and waits for the registry. |
+
+It runs under `--no-warm-up` too, since any node that serves HTTP pays for it anyway. Only the tests' own clusters skip it. It does not cover TLS, nor the loop's own first append, which takes over 100 ms.
+
+`bin/check-promises --seed 1100103 --episodes kill_node,calm --minutes 1.5` ran on four cores of a crowded machine. RESULTS
+
+## One core
+
+**Problem.** The rehearsal paused while a node had clients and no idle core, and a node with one core never has one. So it [met its first wave cold](bugs/wave-copies-while-appends-are-refused.md#cold-code). In the outside test, the hot stream's owner had rehearsed for 1.8 s when its wave began, and its idle peers for 8.8 s. With the compilers' part, the whole takes one core 12 to 22 s.
+
+| option | |
+|---|---|
+| Go on while no serving thread wants a core for over 60% of its time (`ForegroundLoad`) | The owner reached 2.8 s, and 1,820 appends were refused. Beside 4,000 appends a second it gains 0.6 s in 10 s. **Kept**, since a node that restarts has nothing else. |
+| Run it at idle priority | Not built. A thread that starves would hold up class loading and the collector's handshakes. |
+| That, and a new node rehearses for up to 20 s before it joins | On a crowded machine the end was left over, and ran beside the clients. 12,735 were refused. |
+| **The same, for up to 30 s** | See below. |
+
+The outside test ran 18 times on each commit, six at a time and in turn, on a machine with nothing else to do. The load's worst lag was 5 to 36 ms, so these show no target met.
+
+| | runs that passed | slowest append of a run: least, median and most | appends refused |
+|---|---|---|---|
+| Before | 14 | 499, 840 and 3,941 ms | 4,152, in two runs |
+| After | 18 | 138, 280 and 495 ms | none |
+
+**The price.** A new node with one core joins 10 to 30 s later. A node that restarts does not wait, because its streams would.

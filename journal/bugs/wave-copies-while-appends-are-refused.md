@@ -15,10 +15,15 @@ Once the pauses add up to 15 s, the wave goes on at its floor, since moving stre
 
 **Tests.** `PacerTest`, and `RateControllerTest.stallsThatItsWorkCausesHoldItBackHoweverOftenTheHostStalls`. Neither was run against the old code.
 
-## What is still open
+## Cold code
 
-**The outside test still fails**, with 1,900 to 15,400 appends refused in the runs that counted them, and 4,711 on the final code. The copy is no longer the cause: in one run the owner had copied nothing by the time that 8,000 were refused, and in another it later copied 10 MB a second with none refused.
+**The outside test still failed**, with 1,900 to 15,400 appends refused in the runs that counted them, and 4,711 on the final code. The copy was no longer the cause: in one run the owner had copied nothing by the time that 8,000 were refused, and in another it later copied 10 MB a second with none refused.
 
 A profile of the owner's loop showed 200 classes being loaded and 60 deoptimizations in the wave's first three seconds. The loop gets 120 ms a second, and already uses all of it. [The rehearsal](../warming-up.md) should prevent that, but it pauses while the node has work and no core is idle, and we infer that it had not run. An earlier wave of other streams did not cure it, in one run.
 
-The next thing to try is to let the rehearsal go on slowly on a busy node, or to run its first wave before the node serves.
+A later trace confirmed that, and [a node with one core now finishes its rehearsal](../warming-up.md#one-core). The test then passed 18 times of 18 on a quiet machine, where it had passed 14 times. `SpareTimeTest` and `ColdStartTest` check the two rules.
+
+## What is still open
+
+The owner needs about three quarters of its eighth of a core with no wave. On a crowded machine, an owner that had finished its rehearsal passed twice and had 8,548 appends refused once. That run's stalls came as the copy sped up, and were not traced further.
+A node that restarts into a load which leaves it no slack still meets its first wave cold.

@@ -31,10 +31,10 @@ import picocli.CommandLine.Option;
 public final class RunNodeCommand implements Callable<Integer> {
     private static final int MAX_LOOPS = 64;
 
-    // A system property that saves a second of processor time at each start. Off, because a node's first HTTP and gRPC
-    // requests then take seconds on busy cores. Turn it on for tests, which start thousands of nodes. See
-    // journal/warming-up.md.
-    private static final String COLD_APIS = "streamlift.coldApis";
+    // A system property by which a start waits for no warm-up. That saves a second of processor time, and 20 s on a new
+    // node with one core. Off, because the first requests and the first wave then take seconds on busy cores. Turn it
+    // on for tests, which start thousands of nodes. See journal/warming-up.md.
+    private static final String QUICK_START = "streamlift.quickStart";
 
     @Mixin
     ServerOptions options;
@@ -112,7 +112,8 @@ public final class RunNodeCommand implements Callable<Integer> {
     @Option(
             names = "--no-warm-up",
             description =
-                    "Save the 10 to 20 seconds of processor time that it takes to prepare the JVM for a first wave.")
+                    "Save the 10 to 20 seconds of processor time that it takes to prepare the JVM for a first wave."
+                            + " A new node with one core does that before it joins.")
     boolean noWarmUp;
 
     @Mixin
@@ -153,10 +154,11 @@ public final class RunNodeCommand implements Callable<Integer> {
                 wipeWithinMillis,
                 tls,
                 faultFile));
+        boolean mayWait = !Boolean.getBoolean(QUICK_START);
         if (!noWarmUp) {
-            server.warmUp(giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
+            server.warmUp(mayWait, giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
         }
-        if (!Boolean.getBoolean(COLD_APIS)) {
+        if (mayWait) {
             server.warmUpApis();
         }
         server.endStartWith(client -> ReturnedDisk.recoverFrom(options.dataDir, client));

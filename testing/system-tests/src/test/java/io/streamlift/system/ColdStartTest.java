@@ -16,18 +16,18 @@ import org.junit.jupiter.api.Test;
 /** What a node does at its start, so that its first clients need not wait for the JVM. */
 class ColdStartTest {
     private static final Path JCMD = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    private static final String COLD_APIS = "streamlift.coldApis";
+    private static final String QUICK_START = "streamlift.quickStart";
 
-    private final String usualSetting = System.getProperty(COLD_APIS, "false");
+    private final String usualSetting = System.getProperty(QUICK_START, "false");
 
     @BeforeEach
     void startNodesAsUsersDo() {
-        System.clearProperty(COLD_APIS);
+        System.clearProperty(QUICK_START);
     }
 
     @AfterEach
     void startNodesAsTestsDo() {
-        System.setProperty(COLD_APIS, usualSetting);
+        System.setProperty(QUICK_START, usualSetting);
     }
 
     @Test
@@ -44,6 +44,23 @@ class ColdStartTest {
 
             assertThat(classesOf(node)).contains("kurrent.BatchAppendCall/", "http.BatchRoute$$Lambda");
             assertThat(node.log()).content().doesNotContain("The warm-up of HTTP");
+        }
+    }
+
+    @Test
+    void aNewNodeWithOneCoreWarmsUpBeforeItJoinsButNotWhenItRestarts() throws Exception {
+        LocalCluster local = LocalCluster.start(
+                Files.createTempDirectory("streamlift-one-core"),
+                ClusterOptions.of(1).withHeapMib(512).withSmallNodes(),
+                false);
+        try (TestCluster _ = new TestCluster("one-core", local)) {
+            LocalProcess node = local.nodes().getFirst();
+            assertThat(classesOf(node)).contains("warmup.Rehearsal/");
+
+            node.kill();
+            node.start();
+
+            assertThat(node.log()).content().containsOnlyOnce("before it joins");
         }
     }
 

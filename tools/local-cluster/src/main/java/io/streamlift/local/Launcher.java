@@ -151,8 +151,8 @@ final class Launcher {
                     "-XX:-ZProactive",
                     "-XX:ZUncommitDelay=20"));
         }
-        if (Boolean.getBoolean("streamlift.coldApis")) {
-            flags.add("-Dstreamlift.coldApis=true"); // Only the tests' JVMs have it.
+        if (Boolean.getBoolean("streamlift.quickStart")) {
+            flags.add("-Dstreamlift.quickStart=true"); // Only the tests' JVMs have it.
         }
         flags.addAll(overrides);
         return flags;
