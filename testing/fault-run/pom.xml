@@ -21,6 +21,11 @@
       <artifactId>streamlift-local-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.streamlift</groupId>
+      <artifactId>streamlift-feed</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- The servers that it starts. -->
     <dependency>
       <groupId>io.streamlift</groupId>

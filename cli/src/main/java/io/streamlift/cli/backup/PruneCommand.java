@@ -40,9 +40,8 @@ final class PruneCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Say what would be deleted, and delete nothing.")
     boolean dryRun;
 
-    // Off, because the events are then gone for good. Turn it on once you have restored those that you want. Nothing
-    // was
-    // measured. See journal/bugs/prune-deletes-events-that-a-recovery-gave-up.md.
+    // Off, because the events are then gone for good. Turn it on once you have restored those that you want.
+    // Nothing was measured. See journal/bugs/prune-deletes-events-that-a-recovery-gave-up.md.
     @Option(
             names = "--accept-data-loss",
             description = "Also delete the last copy of events that a forced recovery has given up.")

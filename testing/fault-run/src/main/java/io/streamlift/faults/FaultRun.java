@@ -170,6 +170,9 @@ public final class FaultRun {
             List<Stream> streams = new ArrayList<>(population.all());
             streams.addAll(more == null ? List.of() : more.streams());
             new ReadBack(recorder, operator, clients).run(streams, traffic, gateway);
+            if (more != null) {
+                more.awaitFeed();
+            }
             if (nemesis != null) {
                 nemesis.checkSurvivors();
             }

@@ -112,7 +112,9 @@ public final class FaultsCommand {
         // Checks more of the promises. Off, so that a seed means the same load as in the runs that were recorded
         // without it. Turn it on after a change to gRPC or retention, and before a release. The gain was not measured.
         // See journal/fault-run-operator.md.
-        @Option(names = "--extended", description = "Add gRPC, deleting and retention; if secured, intruders too.")
+        @Option(
+                names = "--extended",
+                description = "Add gRPC, the feed, erasures, deleting and retention; if secured, intruders too.")
         boolean extended;
 
         // Puts TLS and tokens under the faults too. Off, like a cluster's own; TLS took 8 to 11% more CPU for each

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param episodes each is played at least once, however short the duration; ignored when driving another's cluster
  * @param timed whether to check the promises about time, which only a machine with cores to spare can keep
- * @param extended whether to add gRPC, deleting and retention, episodes aimed at them and, if the cluster is secured,
+ * @param extended whether to add gRPC, the feed, erasures, deleting and retention, episodes aimed at them and, if the cluster is secured,
  *     intruders
  */
 public record RunOptions(

@@ -39,6 +39,8 @@ class ExtendedFaultRunTest {
                 "retention, TRUNCATE: OK",
                 "retention, DELETE with a condition: OK",
                 "retention, DELETE_FOR_GOOD with a condition: OK",
+                "items of the feed, EVENTS",
+                "erasures: OK",
                 "requests by intruders: DENIED");
         assertThat(mustHappen).allMatch(name -> verdict.countOf(name) > 0, "happened in the run");
     }

@@ -15,6 +15,7 @@ import io.streamlift.faults.history.RecordFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,6 +74,7 @@ public final class Checker {
                         .map(Entry.Harm::node)
                         .distinct()
                         .count());
+        run.all(Entry.GroupBegan.class).forEach(_ -> verdict.count("groups of the feed made", 1));
         run.all(Entry.Probe.class).forEach(probe -> checkProbe(probe, verdict));
         if (run.all(Finished.class).isEmpty()) {
             verdict.add(new Violation(Promise.RECORD, CLUSTER, 0, "the run broke off", List.of()));
@@ -93,7 +95,34 @@ public final class Checker {
         }
     }
 
+    /** These follow a stream only up to its first recovery. */
+    private static void checkFeedAndErasures(String stream, History whole, RunFacts facts, Verdict verdict) {
+        List<Entry.GroupBegan> groups = facts.groups().stream()
+                .filter(group -> stream.startsWith(group.prefix()))
+                .toList();
+        if (groups.isEmpty() && !stream.contains(Entry.ERASING)) {
+            return;
+        }
+        History history = whole.beforeAnyRecovery();
+        boolean isWhole = !whole.wasEverLost();
+        Findings findings = new Findings(stream, new LinkedHashSet<>());
+        groups.forEach(group -> new FeedChecks(history, findings, group)
+                .check(isWhole && facts.awaitedGroups().contains(group.group())));
+        ContentChecks contents = new ContentChecks(history, findings);
+        contents.checkItems();
+        if (stream.contains(Entry.ERASING)) {
+            contents.checkReads(isWhole);
+        }
+        findings.violations().forEach(verdict::add);
+        history.all(Entry.Fed.class).forEach(item -> verdict.count(Verdict.FED + item.news(), 1));
+        history.all(Entry.Erase.class).forEach(call -> verdict.count(Verdict.ERASURES + call.outcome(), 1));
+    }
+
     private static void checkStream(String stream, History history, RunFacts facts, Verdict verdict) {
+        checkFeedAndErasures(stream, history, facts, verdict);
+        if (stream.contains(Entry.ERASING)) {
+            return;
+        }
         StreamCheck check = new StreamCheck(stream, history, facts);
         check.violations().forEach(verdict::add);
         verdict.count(Verdict.STREAMS, 1);

@@ -29,6 +29,16 @@ record History(List<Entry> entries) {
                 .toList();
     }
 
+    /** What had been answered when the first recovery began. Changes that were answered later were in doubt. */
+    History beforeAnyRecovery() {
+        return all(Recovery.class).stream().findFirst().map(this::until).orElse(this);
+    }
+
+    boolean wasEverLost() {
+        return !all(Recovery.class).isEmpty()
+                || all(Entry.Call.class).stream().anyMatch(call -> call.outcome() == Outcome.LOST);
+    }
+
     /** What had been answered when the stream came back. Appends and changes that were answered later were in doubt. */
     History until(Recovery fork) {
         List<Entry> kept = new ArrayList<>();
@@ -39,6 +49,8 @@ record History(List<Entry> entries) {
                 kept.add(call.inDoubt());
             } else if (entry instanceof Entry.Trim trim) {
                 kept.add(trim.inDoubt());
+            } else if (entry instanceof Entry.Erase erase) {
+                kept.add(erase.inDoubt());
             }
         }
         return new History(kept);

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What the checks of a stream need to know about the whole run. */
 record RunFacts(
@@ -17,7 +19,9 @@ record RunFacts(
         List<Harm> harms,
         UnmeasuredTime unmeasured,
         NavigableMap<Long, Span> spans,
-        NavigableMap<Long, String> episodes) {
+        NavigableMap<Long, String> episodes,
+        List<Entry.GroupBegan> groups,
+        Set<Integer> awaitedGroups) {
     static RunFacts of(History run) {
         NavigableMap<Long, Span> spans = new TreeMap<>();
         run.all(Span.class).forEach(span -> spans.put(span.start(), span));
@@ -32,7 +36,11 @@ record RunFacts(
                 new UnmeasuredTime(
                         episodes, spans.values(), run.all(Entry.Downtime.class), run.all(Entry.Hindered.class)),
                 spans,
-                episodes);
+                episodes,
+                run.all(Entry.GroupBegan.class),
+                run.all(Entry.GroupEnded.class).stream()
+                        .map(Entry.GroupEnded::group)
+                        .collect(Collectors.toSet()));
     }
 
     /** On a machine that is too busy for a timed run, one node's restart holds up the others too. */

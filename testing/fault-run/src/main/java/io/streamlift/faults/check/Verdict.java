@@ -17,6 +17,8 @@ import java.util.TreeMap;
 /** What a record holds, and which promises it breaks. Only the earliest few violations of each are kept. */
 public final class Verdict {
     static final String RETENTION = "retention, ";
+    static final String FED = "items of the feed, ";
+    static final String ERASURES = "erasures: ";
     static final String INTRUDERS = "requests by intruders: ";
     static final String SURVEYED = "claims tested, ";
     static final String STREAMS = "streams";
@@ -92,6 +94,8 @@ public final class Verdict {
         return switch (promise) {
             case P4, AVAILABILITY -> RunFacts.of(run).timed() ? "held" : "not timed";
             case P8 -> heldIfTried(RETENTION);
+            case P10 -> heldIfTried(FED);
+            case P11 -> heldIfTried(ERASURES);
             case ACCESS -> heldIfTried(INTRUDERS);
             case SAFE, PROVEN, HEALTHY, WAITING, LOST -> heldIfTried(SURVEYED + promise);
             default -> "held";

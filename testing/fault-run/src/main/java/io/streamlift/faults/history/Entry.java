@@ -15,6 +15,11 @@ public sealed interface Entry {
     /** In place of the number of an event that is not, byte for byte, one that the run wrote. */
     long GARBLED = -1;
 
+    /** In place of the number of an event that has been erased, and of an erasure. */
+    long ERASED = -2;
+
+    long ERASURE = -3;
+
     /** The {@code via} of the reads that fetch each whole stream at the end. */
     String READ_BACK = "read-back";
 
@@ -23,6 +28,9 @@ public sealed interface Entry {
 
     /** Streams with this in their names are truncated, limited and deleted. No other is. */
     String TRIMMED = "trimmed-";
+
+    /** Streams with this in their names have events erased. No other has. */
+    String ERASING = "erasing-";
 
     /** How the {@code via} of a gRPC request begins. */
     String GRPC = "grpc://";
@@ -95,6 +103,38 @@ public sealed interface Entry {
             return new Trim(stream, via, start, end, change, Outcome.UNKNOWN, NOWHERE, NOWHERE, detail);
         }
     }
+
+    /** The erasure of the event at {@code target}. If it is OK, it is itself stored at {@code position}. */
+    record Erase(
+            String stream, String via, long start, long end, long target, Outcome outcome, long position, String detail)
+            implements Call {
+        public Erase inDoubt() {
+            return new Erase(stream, via, start, end, target, Outcome.UNKNOWN, NOWHERE, detail);
+        }
+    }
+
+    /** The kinds of the feed's items about a stream. */
+    enum News {
+        EVENTS,
+        SKIPPED,
+        TRUNCATED,
+        DELETED,
+        RECOVERED
+    }
+
+    /**
+     * A worker was given an item about the positions from {@code from} up to {@code next}.
+     *
+     * @param group the run's number for the group, which is another after each reset
+     */
+    record Fed(String stream, int group, long end, News news, long from, long next, List<Seen> seen)
+            implements OfStream {}
+
+    /** The group exists, and is owed all that begins from now on in the streams with that prefix. */
+    record GroupBegan(long end, int group, String prefix) implements Entry {}
+
+    /** The load had ended, and the run has waited for the group to be told everything. */
+    record GroupEnded(long end, int group) implements Entry {}
 
     /** An event, and where it was said to be. */
     record Seen(long at, long event) {}

@@ -1,6 +1,6 @@
 package io.streamlift.faults.history;
 
-/** What a violation breaks. The first eight are those of docs/reference/guarantees.md; testing/fault-run/README.md explains them all. */
+/** What a violation breaks. The numbered ones are those of docs/reference/guarantees.md; testing/fault-run/README.md explains them all. */
 public enum Promise {
     P1("acknowledged events are never lost, reordered or split"),
     P2("reads are gap-free, committed and fresh"),
@@ -10,6 +10,8 @@ public enum Promise {
     P6("a retry is stored once and gets its first answer"),
     P7("a subscriber gets every event once, in order, or an error"),
     P8("what was deleted is never shown again, and nothing else goes"),
+    P10("a group of the feed is told of every event and deletion, in each stream's order, and of no other"),
+    P11("an erased event's content is never shown again, and no other event is erased"),
     ACCESS("a token allows what it grants and no more, until it is revoked"),
     REFUSAL("an append that was turned down is not stored"),
     LOSS("a stream is lost only with a disk, and only at factor 1 or 2"),

@@ -86,7 +86,7 @@ record JavaApi(String name, StreamliftClient client, Payloads payloads) implemen
         return client.subscribe(stream, orEnd(from), listener)::close;
     }
 
-    private static Outcome outcome(StreamliftException e) {
+    static Outcome outcome(StreamliftException e) {
         return switch (e.code()) {
             case NO_SUCH_STREAM -> Outcome.NO_SUCH_STREAM;
             case LOST -> Outcome.LOST;

@@ -41,7 +41,11 @@ final class Payloads {
 
     List<Seen> identify(List<StoredEvent> events) {
         return events.stream()
-                .map(stored -> identify(stored.position(), stored.event()))
+                .map(stored -> switch (stored.kind()) {
+                    case ORDINARY -> identify(stored.position(), stored.event());
+                    case ERASED -> new Seen(stored.position(), Entry.ERASED);
+                    case ERASURE -> new Seen(stored.position(), Entry.ERASURE);
+                })
                 .toList();
     }
 
