@@ -5,7 +5,6 @@ import static io.streamlift.protocol.Invariants.check;
 import io.streamlift.faults.check.Checker;
 import io.streamlift.faults.check.Verdict;
 import io.streamlift.faults.history.Entry;
-import io.streamlift.faults.history.Promise;
 import io.streamlift.faults.history.Recorder;
 import io.streamlift.faults.load.Access;
 import io.streamlift.faults.load.Clients;
@@ -26,9 +25,9 @@ import io.streamlift.protocol.cluster.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -36,14 +35,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads a cluster while it suffers, lets it heal, reads everything back, and checks the record. */
 public final class FaultRun {
+    static final String VERDICT = "verdict.txt";
+
+    /** Longer than the waits between two steps of a run that passes. */
+    private static final Duration LONGEST_SILENCE = Duration.ofMinutes(15);
+
+    private final Part part;
     private final RunOptions options;
     private final Path dir;
     private final Consumer<String> watcher;
 
     /** The directory gets {@code record/}, {@code verdict.txt} and, for a local run, {@code cluster/} with the logs. */
     public FaultRun(RunOptions options, Path dir, Consumer<String> watcher) {
-        this.options = options;
-        this.dir = dir;
+        this(options, Part.WHOLE, dir, watcher);
+    }
+
+    /** One part of the run that has these options and this directory. */
+    FaultRun(RunOptions options, Part part, Path dir, Consumer<String> watcher) {
+        this.part = part;
+        this.options = options.of(part);
+        this.dir = part.dirIn(dir);
         this.watcher = watcher;
     }
 
@@ -87,7 +98,7 @@ public final class FaultRun {
 
     private Verdict judge() throws IOException {
         Verdict verdict = check(dir);
-        Files.writeString(dir.resolve("verdict.txt"), verdict.report());
+        Files.writeString(dir.resolve(VERDICT), verdict.report());
         return verdict;
     }
 
@@ -96,7 +107,8 @@ public final class FaultRun {
         try (Recorder recorder = new Recorder(dir.resolve("record"), watcher);
                 Operator operator = new Operator(seeds, access, recorder)) {
             String description = String.format(
-                    "seed %d, %d s, %d nodes, %d streams, %d requests/s, %s%s%s",
+                    "%sseed %d, %d s, %d nodes, %d streams, %d requests/s, %s%s%s",
+                    part.isWhole() ? "" : part + ", with its own ",
                     options.seed(),
                     options.duration().toSeconds(),
                     seeds.size(),
@@ -107,16 +119,10 @@ public final class FaultRun {
                     access.isSecured() ? ", secured" : "");
             recorder.add(new Entry.Began(
                     recorder.now(), Instant.now().toString(), description, options.timed() && cluster != null));
-            try {
-                drive(seeds, access, cluster, operator, recorder);
-                recorder.add(new Entry.Finished(recorder.now()));
-            } catch (IOException | RuntimeException e) {
-                // What was recorded until now may well show the cause, so it is still checked.
-                recorder.expect(
-                        Promise.RECORD,
-                        false,
-                        "the run does not throw " + e + " at " + Arrays.toString(e.getStackTrace()));
+            if (!part.isWhole()) {
+                recorder.add(new Entry.PartOfRun(recorder.now(), part.number(), part.of()));
             }
+            new Supervisor(recorder, LONGEST_SILENCE).run(() -> drive(seeds, access, cluster, operator, recorder));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.streamlift.faults;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.streamlift.faults.check.Verdict;
 import io.streamlift.faults.load.Access;
 import io.streamlift.faults.nemesis.Episode;
@@ -9,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +70,7 @@ public final class FaultsCommand {
             footer = {
                 "%nExamples:",
                 "  streamlift faults run --seed 7",
-                "  streamlift faults run --seed 8 --extended --secure",
+                "  streamlift faults run --seed 8 --extended --secure --rate 2000 --parts 4",
                 "  streamlift faults run --minutes 1 --episodes storm,old_disk"
             })
     static final class Run implements Callable<Integer> {
@@ -102,6 +105,16 @@ public final class FaultsCommand {
                 description = "Default: all of ${COMPLETION-CANDIDATES}.")
         @Nullable
         List<Episode> episodes;
+
+        @Option(
+                names = "--parts",
+                paramLabel = "N",
+                description = "Share the episodes, the minutes and the cores among N clusters. Each wants 8 cores.")
+        int parts = 1;
+
+        @Option(names = "--part", paramLabel = "I", description = "With --parts, play only this one, from 1.")
+        @Nullable
+        Integer part;
 
         // Lets a slow machine check for lost events and wrong answers. Off, because hangs and delays then pass. Turn
         // it on only where the machine itself would break the limits. The gain was not measured. See
@@ -158,11 +171,28 @@ public final class FaultsCommand {
                     !untimed,
                     extended);
             Access access = access();
+            if (seeds != null && parts != 1) {
+                throw new ParameterException(spec.commandLine(), "Only a local run has --parts.");
+            }
             Path dir = out != null ? out : Files.createTempDirectory("streamlift-faults");
             PrintWriter progress = spec.commandLine().getErr();
-            progress.println("Recording in " + dir);
-            FaultRun run = new FaultRun(options, dir, progress::println);
+            if (parts != 1 && part == null) {
+                return playParts(dir, progress);
+            }
+            Part own = new Part(requireNonNullElse(part, 1), parts);
+            progress.println("Recording in " + own.dirIn(dir));
+            FaultRun run = new FaultRun(options, own, dir, progress::println);
             return show(seeds != null ? run.onRunningCluster(seeds, access) : run.onLocalCluster(nodes, secure), spec);
+        }
+
+        private int playParts(Path dir, PrintWriter progress) throws IOException, InterruptedException {
+            List<String> arguments =
+                    new ArrayList<>(spec.root().commandLine().getParseResult().originalArgs());
+            if (out == null) {
+                arguments.addAll(List.of("--out", dir.toString()));
+            }
+            PartedRun run = new PartedRun(Part.all(parts), dir, progress);
+            return run.play(arguments, spec.commandLine().getOut()) ? 0 : 1;
         }
 
         private Access access() throws IOException {
@@ -183,7 +213,7 @@ public final class FaultsCommand {
         @Spec
         CommandSpec spec;
 
-        @Parameters(paramLabel = "DIR", description = "The run's --out.")
+        @Parameters(paramLabel = "DIR", description = "The run's --out, or the directory of one of its parts.")
         Path dir;
 
         @Override

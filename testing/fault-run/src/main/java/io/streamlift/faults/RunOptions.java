@@ -27,6 +27,18 @@ public record RunOptions(
         episodes = List.copyOf(episodes);
     }
 
+    /** The parts share the episodes and the duration. */
+    RunOptions of(Part part) {
+        return new RunOptions(
+                part.seedFrom(seed),
+                duration.dividedBy(part.of()),
+                streams,
+                requestsPerSecond,
+                part.shareOf(episodes, seed),
+                timed,
+                extended);
+    }
+
     /** A run that is not extended. */
     public RunOptions(
             long seed, Duration duration, int streams, int requestsPerSecond, List<Episode> episodes, boolean timed) {

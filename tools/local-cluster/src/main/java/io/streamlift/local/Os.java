@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** What the JDK cannot do or tell about a process. */
-final class Os {
+public final class Os {
     private Os() {}
 
     static void signal(ProcessHandle process, String signal) {
@@ -62,10 +62,10 @@ final class Os {
     }
 
     /** The cores that this process may run on, in order. */
-    static List<Integer> allowedCores() {
+    public static List<Integer> allowedCores() {
         String ranges = status(ProcessHandle.current(), "Cpus_allowed_list");
         if (ranges.isEmpty()) {
-            throw new IllegalStateException("only on Linux can a node be held to one core");
+            throw new IllegalStateException("only on Linux can a process be held to some cores");
         }
         List<Integer> cores = new ArrayList<>();
         for (String range : ranges.split(",", -1)) {

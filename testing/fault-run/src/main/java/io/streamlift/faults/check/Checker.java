@@ -15,7 +15,6 @@ import io.streamlift.faults.history.RecordFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,7 @@ import java.util.TreeMap;
 public final class Checker {
     private static final String CLUSTER = "the cluster";
 
-    /** In a shorter run, one unlucky disk can decide the share of streams that are lost. */
+    /** In a shorter run, one unlucky disk can decide the share of streams that are lost. A part of a run has no such allowance. */
     private static final long LONG_RUN_MICROS = 600_000_000;
 
     private static final int MOST_PERCENT_UNREAD = 10;
@@ -46,7 +45,9 @@ public final class Checker {
             streams.forEach((stream, entries) -> checkStream(stream, new History(entries), facts, verdict));
         }
         for (Finished finished : run.all(Finished.class)) {
-            if (finished.end() >= LONG_RUN_MICROS && verdict.percentUnread() >= MOST_PERCENT_UNREAD) {
+            boolean isLong = finished.end() >= LONG_RUN_MICROS
+                    || !run.all(Entry.PartOfRun.class).isEmpty();
+            if (isLong && verdict.percentUnread() >= MOST_PERCENT_UNREAD) {
                 String what = "too many streams were not read back whole, so too little was checked";
                 verdict.add(new Violation(Promise.RECORD, CLUSTER, finished.end(), what, List.of()));
             }
@@ -95,34 +96,7 @@ public final class Checker {
         }
     }
 
-    /** These follow a stream only up to its first recovery. */
-    private static void checkFeedAndErasures(String stream, History whole, RunFacts facts, Verdict verdict) {
-        List<Entry.GroupBegan> groups = facts.groups().stream()
-                .filter(group -> stream.startsWith(group.prefix()))
-                .toList();
-        if (groups.isEmpty() && !stream.contains(Entry.ERASING)) {
-            return;
-        }
-        History history = whole.beforeAnyRecovery();
-        boolean isWhole = !whole.wasEverLost();
-        Findings findings = new Findings(stream, new LinkedHashSet<>());
-        groups.forEach(group -> new FeedChecks(history, findings, group)
-                .check(isWhole && facts.awaitedGroups().contains(group.group())));
-        ContentChecks contents = new ContentChecks(history, findings);
-        contents.checkItems();
-        if (stream.contains(Entry.ERASING)) {
-            contents.checkReads(isWhole);
-        }
-        findings.violations().forEach(verdict::add);
-        history.all(Entry.Fed.class).forEach(item -> verdict.count(Verdict.FED + item.news(), 1));
-        history.all(Entry.Erase.class).forEach(call -> verdict.count(Verdict.ERASURES + call.outcome(), 1));
-    }
-
     private static void checkStream(String stream, History history, RunFacts facts, Verdict verdict) {
-        checkFeedAndErasures(stream, history, facts, verdict);
-        if (stream.contains(Entry.ERASING)) {
-            return;
-        }
         StreamCheck check = new StreamCheck(stream, history, facts);
         check.violations().forEach(verdict::add);
         verdict.count(Verdict.STREAMS, 1);
@@ -142,6 +116,8 @@ public final class Checker {
                                     + (trim.change().hasCondition() ? " with a condition: " : ": ")
                                     + trim.outcome(),
                             1);
+                case Entry.Fed item -> verdict.count(Verdict.FED + item.news(), 1);
+                case Entry.Erase call -> verdict.count(Verdict.ERASURES + call.outcome(), 1);
                 case Entry.TailOpened opened
                 when opened.via().startsWith(Entry.GRPC) -> verdict.count("over gRPC, tails opened", 1);
                 case Append call ->

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Holds the events that the feed delivers, and those read from a stream with erasures (P11), against what was acknowledged at their
- * positions.
+ * Holds the events that the feed delivers, and those read from a stream with erasures (P11), against what was acknowledged or read at
+ * their positions.
  */
 final class ContentChecks {
     private final History history;
@@ -42,6 +42,11 @@ final class ContentChecks {
                 eventAt.put(call.position(), Entry.ERASURE);
             }
         }
+        for (Read read : history.all(Read.class)) {
+            read.seen().stream()
+                    .filter(seen -> seen.event() != Entry.ERASED)
+                    .forEach(seen -> eventAt.putIfAbsent(seen.at(), seen.event()));
+        }
     }
 
     /** An item may have been read long before it is handled, so it may show an event that has been erased since. */
@@ -49,20 +54,8 @@ final class ContentChecks {
         history.all(Entry.Fed.class).forEach(item -> check(item.seen(), Long.MIN_VALUE, item, Promise.P10));
     }
 
-    /** It {@code mustBeWhole} unless it was lost. */
-    void checkReads(boolean mustBeWhole) {
-        List<Read> reads = history.all(Read.class);
-        reads.forEach(read -> check(read.seen(), read.start(), read, Promise.P11));
-        Map<Long, Long> missing = new HashMap<>(eventAt);
-        reads.stream()
-                .filter(read -> read.via().equals(Entry.READ_BACK))
-                .forEach(read -> read.seen().forEach(seen -> missing.remove(seen.at())));
-        if (mustBeWhole && !missing.isEmpty()) {
-            findings.add(
-                    Promise.P1,
-                    "the read-back lacks " + missing.size() + " acknowledged positions",
-                    history.entries().getLast());
-        }
+    void checkReads() {
+        history.all(Read.class).forEach(read -> check(read.seen(), read.start(), read, Promise.P11));
     }
 
     private void check(List<Seen> shown, long start, Entry answer, Promise promise) {

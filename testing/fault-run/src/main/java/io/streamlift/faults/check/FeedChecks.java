@@ -6,6 +6,7 @@ import io.streamlift.faults.history.Entry.Append;
 import io.streamlift.faults.history.Entry.Fed;
 import io.streamlift.faults.history.Entry.GroupBegan;
 import io.streamlift.faults.history.Entry.News;
+import io.streamlift.faults.history.Entry.Recovery;
 import io.streamlift.faults.history.Entry.Trim;
 import io.streamlift.faults.history.Outcome;
 import io.streamlift.faults.history.Promise;
@@ -15,7 +16,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** P10 for one stream and one group: what it was told, in which order, and whether that is all. */
 final class FeedChecks {
@@ -23,6 +27,7 @@ final class FeedChecks {
     private final Findings findings;
     private final GroupBegan group;
     private final List<Trim> changes;
+    private final LongUnaryOperator mayBeGoneAt;
 
     /** The calls that were acknowledged, by the last position that each was given, of the events that the group is owed. */
     private final NavigableMap<Long, Entry> owed = new TreeMap<>();
@@ -34,7 +39,8 @@ final class FeedChecks {
 
     private long truncatedBelow;
 
-    FeedChecks(History history, Findings findings, GroupBegan group) {
+    FeedChecks(History history, GroupBegan group, LongUnaryOperator mayBeGoneAt, Findings findings) {
+        this.mayBeGoneAt = mayBeGoneAt;
         this.history = history;
         this.findings = findings;
         this.group = group;
@@ -61,15 +67,12 @@ final class FeedChecks {
         owed.put(next - 1, call);
     }
 
-    /** It {@code isOwedAll} if the run has waited for it, and the stream was never lost. */
-    void check(boolean isOwedAll) {
-        history.all(Fed.class).stream()
-                .filter(item -> item.group() == group.group())
-                .sorted(Comparator.comparingLong(Fed::end))
-                .forEach(this::take);
-        if (!isOwedAll) {
-            return;
-        }
+    void checkItems() {
+        items().sorted(Comparator.comparingLong(Fed::end)).forEach(this::take);
+    }
+
+    /** For a group that the run has waited for, after {@link #checkItems}. */
+    void checkNothingIsOwed() {
         if (!owed.isEmpty() && owed.lastKey() >= reached) {
             findings.add(
                     Promise.P10,
@@ -84,34 +87,79 @@ final class FeedChecks {
         }
     }
 
+    /** One item may stand for several recoveries, and a deletion for good for them all. */
+    void checkToldOfRecoverySince(long time) {
+        history.all(Recovery.class).stream()
+                .filter(recovery -> recovery.succeeded() && recovery.start() > time)
+                .filter(recovery -> items().noneMatch(item -> item.news() == News.DELETED
+                        || (item.news() == News.RECOVERED && item.end() > recovery.start())))
+                .forEach(
+                        recovery -> findings.add(Promise.P10, "a group was never told of a recovery", recovery, group));
+    }
+
+    private Stream<Fed> items() {
+        return history.all(Fed.class).stream().filter(item -> item.group() == group.group());
+    }
+
     /** A truncation that an older change had made already is no news, and the run makes none before its first group. */
-    private static long takenBy(Trim change) {
+    private long takenBy(Trim change) {
         return switch (change.kind()) {
             case TRUNCATE -> change.change().amount();
-            case DELETE -> change.change().expected();
+            case DELETE -> Math.max(change.change().expected(), owedBefore(change.start()));
             case DELETE_FOR_GOOD -> Long.MAX_VALUE;
             case LOOK, LIMIT -> 0;
         };
     }
 
+    private long owedBefore(long time) {
+        return owed.descendingMap().entrySet().stream()
+                .filter(each -> each.getValue().end() < time)
+                .findFirst()
+                .map(each -> each.getKey() + 1)
+                .orElse(0L);
+    }
+
     private void take(Fed item) {
-        if (item.from() > Math.max(reached, firstOwed) && item.news() != News.RECOVERED) {
+        if (item.news() != News.RECOVERED && item.from() > Math.max(reached, firstOwed)) {
             findings.add(Promise.P10, "a group was given a position before an earlier one", item, group);
         }
-        boolean isFounded = switch (item.news()) {
-            case EVENTS -> true;
-            case SKIPPED -> !changes.isEmpty();
-            case TRUNCATED -> wasOrdered(item, change -> isTruncationBefore(change, item.next()));
-            case DELETED -> wasOrdered(item, change -> change.kind() == Change.Kind.DELETE_FOR_GOOD);
-            case RECOVERED -> false;
-        };
-        if (!isFounded) {
+        if (item.news() == News.EVENTS && !isDense(item)) {
+            findings.add(Promise.P10, "an item's events are not a gap-free run", item);
+        }
+        if (!wasCaused(item)) {
             findings.add(Promise.P10, "a group was told " + item.news() + ", which nobody had caused", item);
         }
-        reached = Math.max(reached, item.next());
-        if (item.news() == News.TRUNCATED || item.news() == News.DELETED) {
+        reached = item.news() == News.RECOVERED ? Math.min(reached, item.next()) : Math.max(reached, item.next());
+        if (item.tellsOfDeletion()) {
             truncatedBelow = Math.max(truncatedBelow, item.next());
         }
+    }
+
+    private static boolean isDense(Fed item) {
+        return item.seen().stream()
+                .map(Entry.Seen::at)
+                .toList()
+                .equals(LongStream.range(item.from(), item.next()).boxed().toList());
+    }
+
+    private boolean wasCaused(Fed item) {
+        return switch (item.news()) {
+            case EVENTS -> true;
+            case SKIPPED -> mayBeGone(item) || mayBeDeleted(item);
+            case TRUNCATED -> mayBeGone(item) && wasOrdered(item, change -> isTruncationBefore(change, item.next()));
+            case DELETED -> mayBeDeleted(item);
+            case RECOVERED ->
+                history.all(Recovery.class).stream()
+                        .anyMatch(recovery -> recovery.succeeded() && recovery.start() < item.end());
+        };
+    }
+
+    private boolean mayBeGone(Fed item) {
+        return item.next() <= mayBeGoneAt.applyAsLong(item.end());
+    }
+
+    private boolean mayBeDeleted(Fed item) {
+        return wasOrdered(item, change -> change.kind() == Change.Kind.DELETE_FOR_GOOD);
     }
 
     private boolean wasOrdered(Fed item, Predicate<Change> causes) {

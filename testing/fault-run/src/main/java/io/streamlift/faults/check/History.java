@@ -29,14 +29,35 @@ record History(List<Entry> entries) {
                 .toList();
     }
 
-    /** What had been answered when the first recovery began. Changes that were answered later were in doubt. */
-    History beforeAnyRecovery() {
-        return all(Recovery.class).stream().findFirst().map(this::until).orElse(this);
+    History untilAnyFork() {
+        return forks().stream().findFirst().map(this::until).orElse(this);
     }
 
-    boolean wasEverLost() {
-        return !all(Recovery.class).isEmpty()
-                || all(Entry.Call.class).stream().anyMatch(call -> call.outcome() == Outcome.LOST);
+    /** An erasure takes a position like any append. It is given a number that no event has. */
+    History withErasuresAsAppends() {
+        List<Entry> all = new ArrayList<>(entries);
+        long event = Long.MAX_VALUE / 2;
+        for (int index = 0; index < all.size(); index++) {
+            if (all.get(index) instanceof Entry.Erase erase) {
+                all.set(index, erase.asAppendOf(event++));
+            }
+        }
+        return new History(all);
+    }
+
+    /** Its reads leave out erasures and erased events. */
+    History withOrdinaryEventsOnly() {
+        return new History(entries.stream()
+                .map(entry -> entry instanceof Read read ? read.withOrdinaryEventsOnly() : entry)
+                .toList());
+    }
+
+    /** What a group was told of deletions still holds after a fork. */
+    History withoutEventsFedBefore(Recovery fork) {
+        return new History(entries.stream()
+                .filter(entry ->
+                        !(entry instanceof Entry.Fed item && item.end() <= fork.start() && !item.tellsOfDeletion()))
+                .toList());
     }
 
     /** What had been answered when the stream came back. Appends and changes that were answered later were in doubt. */

@@ -43,6 +43,12 @@ record RunFacts(
                         .collect(Collectors.toSet()));
     }
 
+    List<Entry.GroupBegan> groupsOf(String stream) {
+        return groups.stream()
+                .filter(group -> stream.startsWith(group.prefix()))
+                .toList();
+    }
+
     /** On a machine that is too busy for a timed run, one node's restart holds up the others too. */
     UnmeasuredTime unmeasuredOf(History stream) {
         return timed ? unmeasured.of(stream.all(Entry.Placed.class)) : unmeasured;

@@ -17,6 +17,7 @@ import io.streamlift.faults.history.Promise;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -34,6 +35,9 @@ final class StreamCheck {
     private final History history;
     private final Findings findings;
     private final List<Integer> quorum;
+
+    /** The most that changes of retention can have taken by a time, until the history forks. */
+    private LongUnaryOperator mayBeGoneAt = _ -> 0;
 
     StreamCheck(String stream, History history, RunFacts run) {
         this.run = run;
@@ -54,6 +58,7 @@ final class StreamCheck {
         }
         history.all(Surveyed.class).forEach(this::checkClaim);
         history.all(Recovery.class).forEach(recovery -> checkRecovery(recovery, sequence));
+        checkFeedAndErasures();
         checkEnding();
         return findings.violations();
     }
@@ -116,7 +121,7 @@ final class StreamCheck {
     }
 
     private Sequence checkKept() {
-        History surviving = history;
+        History surviving = history.withErasuresAsAppends();
         for (Recovery fork : history.forks()) {
             checkAnswers(surviving.until(fork), false);
             surviving = surviving.after(fork);
@@ -129,20 +134,58 @@ final class StreamCheck {
     /** The documents leave open what is kept of a history that has forked, so it is checked only up to the fork. */
     private Sequence checkTrimmed() {
         List<Recovery> forks = history.forks();
-        History branch =
-                RetentionChecks.withoutEmptyConflicts(forks.isEmpty() ? history : history.until(forks.getFirst()));
+        History branch = RetentionChecks.withoutEmptyConflicts(history.untilAnyFork());
         Sequence sequence = new Sequence(branch, false, findings);
         new AppendChecks(sequence, findings).run();
         RetentionChecks retention = new RetentionChecks(branch, sequence, run.unmeasuredOf(branch), findings);
         retention.run();
+        mayBeGoneAt = retention.floor()::mayBeGoneAt;
         if (forks.isEmpty()) {
-            new TailChecks(sequence, findings, run, retention.floor()::mayBeGoneAt).run(history);
+            new TailChecks(sequence, findings, run, mayBeGoneAt).run(history);
         }
         return sequence;
     }
 
+    /** After the last fork a group is owed what a new group would be. */
+    private void checkFeedAndErasures() {
+        History first = history.untilAnyFork();
+        List<Recovery> forks = history.forks();
+        for (Entry.GroupBegan group : run.groupsOf(findings.stream())) {
+            FeedChecks checks = new FeedChecks(first, group, mayBeGoneAt, findings);
+            checks.checkItems();
+            if (!forks.isEmpty()) {
+                Recovery last = forks.getLast();
+                long began = Math.max(group.end(), last.end());
+                checks = new FeedChecks(
+                        history.withoutEventsFedBefore(last),
+                        new Entry.GroupBegan(began, group.group(), group.prefix()),
+                        _ -> isTrimmed() ? Long.MAX_VALUE : 0,
+                        findings);
+                checks.checkItems();
+            }
+            if (run.awaitedGroups().contains(group.group()) && !isExcusablyLost()) {
+                checks.checkNothingIsOwed();
+                checks.checkToldOfRecoverySince(group.end());
+            }
+        }
+        if (isErasing() || !first.all(Entry.Fed.class).isEmpty()) {
+            ContentChecks contents = new ContentChecks(first, findings);
+            contents.checkItems();
+            if (isErasing()) {
+                contents.checkReads();
+            }
+        }
+    }
+
+    private boolean isErasing() {
+        return findings.stream().contains(Entry.ERASING);
+    }
+
     private Sequence checkAnswers(History branch, boolean complete) {
-        Sequence sequence = new Sequence(branch, complete, findings);
+        // No read says which of the erasures that ended "unknown" it shows, nor which event was erased.
+        Sequence sequence = isErasing()
+                ? new Sequence(branch.withOrdinaryEventsOnly(), false, findings)
+                : new Sequence(branch, complete, findings);
         new AppendChecks(sequence, findings).run();
         branch.all(Read.class).forEach(new ReadChecks(sequence, findings)::check);
         branch.all(TailOpened.class).stream()

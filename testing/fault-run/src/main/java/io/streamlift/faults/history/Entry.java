@@ -111,6 +111,11 @@ public sealed interface Entry {
         public Erase inDoubt() {
             return new Erase(stream, via, start, end, target, Outcome.UNKNOWN, NOWHERE, detail);
         }
+
+        public Append asAppendOf(long event) {
+            long next = position == NOWHERE ? NOWHERE : position + 1;
+            return new Append(stream, via, start, end, event, 1, NOWHERE, outcome, position, next, detail);
+        }
     }
 
     /** The kinds of the feed's items about a stream. */
@@ -123,12 +128,17 @@ public sealed interface Entry {
     }
 
     /**
-     * A worker was given an item about the positions from {@code from} up to {@code next}.
+     * A worker was given an item about the positions from {@code from} up to {@code next}. For a recovery both are its cut,
+     * and only the first item about it is recorded.
      *
      * @param group the run's number for the group, which is another after each reset
      */
     record Fed(String stream, int group, long end, News news, long from, long next, List<Seen> seen)
-            implements OfStream {}
+            implements OfStream {
+        public boolean tellsOfDeletion() {
+            return news == News.TRUNCATED || news == News.DELETED;
+        }
+    }
 
     /** The group exists, and is owed all that begins from now on in the streams with that prefix. */
     record GroupBegan(long end, int group, String prefix) implements Entry {}
@@ -150,7 +160,14 @@ public sealed interface Entry {
             Outcome outcome,
             List<Seen> seen,
             String detail)
-            implements Call {}
+            implements Call {
+        public Read withOrdinaryEventsOnly() {
+            List<Seen> ordinary = seen.stream()
+                    .filter(each -> each.event() != ERASED && each.event() != ERASURE)
+                    .toList();
+            return new Read(stream, via, start, end, from, limit, backward, outcome, ordinary, detail);
+        }
+    }
 
     /** A subscription that asked for one position was told that it starts at {@code from}. */
     record TailOpened(String stream, long tail, String via, long start, long end, long asked, long from)
@@ -202,6 +219,9 @@ public sealed interface Entry {
 
     /** The run has the load of an extended one, and is held to its limits too. */
     record Extended(long end) implements Entry {}
+
+    /** The record is that of one part of a run, whose other parts have clusters of their own. */
+    record PartOfRun(long end, int number, int parts) implements Entry {}
 
     /** For people: a fault, a wave, or the state of the cluster. */
     record Note(long end, String topic, String text) implements Entry {}

@@ -22,6 +22,7 @@ public final class Recorder implements AutoCloseable {
     private final List<OutputStream> parts = new ArrayList<>();
     private final Consumer<String> watcher;
     private volatile boolean closed;
+    private volatile long lastAnnounced;
 
     public Recorder(Path dir, Consumer<String> watcher) throws IOException {
         this.watcher = watcher;
@@ -63,7 +64,12 @@ public final class Recorder implements AutoCloseable {
     /** A note that the watcher gets too. */
     public void announce(String topic, String text) {
         note(topic, text);
+        lastAnnounced = now();
         watcher.accept(String.format("%11s  %s", seconds(now()), text));
+    }
+
+    public long microsSinceAnnouncement() {
+        return now() - lastAnnounced;
     }
 
     public void expect(Promise promise, boolean met, String text) {

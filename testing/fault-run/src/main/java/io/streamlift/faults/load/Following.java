@@ -13,6 +13,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +33,15 @@ final class Following implements AutoCloseable {
         }
     }
 
+    /** What the group has been told since the last reset. */
+    private static final class Told {
+        /** It only says when to stop waiting. */
+        final Map<String, Long> ends = new ConcurrentHashMap<>();
+
+        /** As the guide says, a recovery's item is ignored when it comes again. */
+        final Set<String> recoveries = ConcurrentHashMap.newKeySet();
+    }
+
     private final Recorder recorder;
     private final Operator operator;
     private final Clients clients;
@@ -43,8 +53,7 @@ final class Following implements AutoCloseable {
 
     private int number;
 
-    /** How far each stream has been told since the last reset. It only says when to stop waiting. */
-    private Map<String, Long> told = new ConcurrentHashMap<>();
+    private Told told = new Told();
 
     /** 0 until the group is known to exist. */
     private long incarnation;
@@ -90,7 +99,8 @@ final class Following implements AutoCloseable {
         Operator.eventually(() -> {
             owed.removeIf(stream -> !stream.name().startsWith(prefix)
                     || stream.isLost()
-                    || told.getOrDefault(stream.name(), 0L) >= (stream.isOver() ? Long.MAX_VALUE : stream.length()));
+                    || told.ends.getOrDefault(stream.name(), 0L)
+                            >= (stream.isOver() ? Long.MAX_VALUE : stream.length()));
             return owed.isEmpty();
         });
         dropEndedWorkers();
@@ -129,7 +139,7 @@ final class Following implements AutoCloseable {
         JavaApi api = clients.connect("java-worker");
         FeedGroup group = FeedGroup.of(api.client(), name).prefix(prefix);
         int ownNumber = number;
-        Map<String, Long> ownTold = told;
+        Told ownTold = told;
         try {
             FeedWorker worker = (incarnation == 0 ? group : group.incarnation(incarnation))
                     .start(item -> take(item, ownNumber, ownTold, api.payloads()));
@@ -168,7 +178,7 @@ final class Following implements AutoCloseable {
         }
         workers.clear();
         number = numbers.incrementAndGet();
-        told = new ConcurrentHashMap<>();
+        told = new Told();
         incarnation = 0;
         addWorker();
     }
@@ -194,7 +204,7 @@ final class Following implements AutoCloseable {
         return e.code() == ErrorCode.REFUSED || e.code() == ErrorCode.UNKNOWN;
     }
 
-    private void take(FeedItem item, int group, Map<String, Long> reached, Payloads payloads) {
+    private void take(FeedItem item, int group, Told reached, Payloads payloads) {
         long now = recorder.now();
         Entry.Fed fed = switch (item) {
             case FeedItem.Events(var stream, var events) ->
@@ -212,13 +222,15 @@ final class Following implements AutoCloseable {
                 new Entry.Fed(stream, group, now, News.TRUNCATED, 0, first, List.of());
             case FeedItem.Deleted(var stream) ->
                 new Entry.Fed(stream, group, now, News.DELETED, 0, Long.MAX_VALUE, List.of());
-            case FeedItem.Recovered(var stream, int _, long cut) ->
-                new Entry.Fed(stream, group, now, News.RECOVERED, cut, cut, List.of());
+            case FeedItem.Recovered(var stream, int epoch, long cut) ->
+                reached.recoveries.add(epoch + " " + stream)
+                        ? new Entry.Fed(stream, group, now, News.RECOVERED, cut, cut, List.of())
+                        : null;
             case FeedItem.FellBehind _, FeedItem.Vouched _ -> null;
         };
         if (fed != null) {
             recorder.add(fed);
-            reached.merge(fed.stream(), fed.next(), Math::max);
+            reached.ends.merge(fed.stream(), fed.next(), fed.news() == News.RECOVERED ? Math::min : Math::max);
         } else if (item instanceof FeedItem.FellBehind) {
             recorder.expect(Promise.P10, false, "the group " + name + " is not told that it fell behind");
         }

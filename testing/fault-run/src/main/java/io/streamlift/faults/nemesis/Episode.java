@@ -65,6 +65,15 @@ public enum Episode {
     /** A node fails during a backup. A second generation follows, and is restored into another cluster. */
     BACKUP;
 
+    /** Whether a node may be retired with streams on it. */
+    public boolean mayLoseStreams() {
+        return switch (this) {
+            case EMPTY_DISK, OLD_DISK, SLIGHTLY_OLD_DISK, FLIPPED_BITS -> true;
+            case REPLACE_DISK, UPGRADE, CANCELLED_UPGRADE, RETIRE_DEAD_NODE, UNMOUNTED_VOLUME -> true;
+            default -> false;
+        };
+    }
+
     /** Every episode, and those that lose a node's disk without warning four times. */
     public static List<Episode> fullDeck() {
         List<Episode> deck = new ArrayList<>(List.of(values()));

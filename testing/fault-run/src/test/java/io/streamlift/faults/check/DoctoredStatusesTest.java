@@ -93,6 +93,12 @@ class DoctoredStatusesTest {
     }
 
     @Test
+    void soMustEachPartOfARunHoweverShort() {
+        Story part = story().add(new Entry.PartOfRun(0, 1, 4)).add(new Entry.Harm(0, 1));
+        breaks("RECORD too many streams", part.ending(LOST, List.of(), List.of(1)));
+    }
+
+    @Test
     void aTailOfASteadyStreamIsTimedDuringASingleFault() {
         String slow = "AVAILABILITY a tail";
         passes(tailedDuringAFault(4).delivery(3, 3).tailEnd(4, "").endsWith(0, 1, 2, 3));
