@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,13 @@ final class FlakyBucket implements Bucket {
         final Queue<BooleanSupplier> heldUp = new ConcurrentLinkedQueue<>();
         final AtomicInteger gets = new AtomicInteger();
         volatile boolean listsNothing;
+
+        /** The keys of the objects that were made, in order. */
+        final List<String> made = new CopyOnWriteArrayList<>();
+
+        private boolean noteIf(boolean isNew, String key) {
+            return isNew && made.add(key);
+        }
 
         void deliverSome(SplittableRandom random) {
             for (int count = heldUp.size(); count > 0; count--) {
@@ -90,12 +98,12 @@ final class FlakyBucket implements Bucket {
 
     @Override
     public void put(String key, byte[] bytes) throws IOException {
-        var _ = write("put " + key, () -> server.objects.put(key, bytes) == null);
+        var _ = write("put " + key, () -> server.noteIf(server.objects.put(key, bytes) == null, key));
     }
 
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) throws IOException {
-        return write("create " + key, () -> server.objects.putIfAbsent(key, bytes) == null);
+        return write("create " + key, () -> server.noteIf(server.objects.putIfAbsent(key, bytes) == null, key));
     }
 
     @Override

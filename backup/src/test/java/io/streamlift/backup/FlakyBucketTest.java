@@ -209,7 +209,7 @@ class FlakyBucketTest {
         } catch (UncheckedIOException e) {
             assertThat(e).hasMessageContaining("no answer");
         } catch (BackupException e) {
-            assertThat(e).hasMessageMatching(".*(has finished first|nothing is deleted|still has files).*");
+            assertThat(e).hasMessageMatching(".*(has finished first|nothing is deleted).*");
         }
         damage.clear();
         server.deliverSome(random);
@@ -263,7 +263,21 @@ class FlakyBucketTest {
         Generation last = lastIn(directory);
         List<Generation> unneeded = Prune.unneeded(last, keep, progress);
         Prune.requireNoLastCopies(last, unneeded);
-        unneeded.forEach(Generation::delete);
+        for (Generation generation : unneeded) {
+            int madeBefore = server.made.size();
+            try {
+                generation.delete();
+            } catch (BackupException e) {
+                if (!String.valueOf(e.getMessage()).contains("still has files")) {
+                    throw e;
+                }
+                // That is true only if a write that was held up, or a paused run, has put one there meanwhile.
+                assertThat(server.made.stream().skip(madeBefore))
+                        .anyMatch(
+                                key -> String.valueOf(e.getMessage()).contains(key.substring(0, key.lastIndexOf('/'))));
+                return;
+            }
+        }
     }
 
     /** A server that does not answer must not pass for damage, for which a restore would cut streams short. */

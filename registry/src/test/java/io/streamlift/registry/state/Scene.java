@@ -190,7 +190,7 @@ final class Scene {
         return reply;
     }
 
-    private Booted started(Node node, Booted booted) {
+    Booted started(Node node, Booted booted) {
         node.id = booted.node();
         node.boot = booted.boot();
         node.sequence = 0;

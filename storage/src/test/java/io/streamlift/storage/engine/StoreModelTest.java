@@ -12,6 +12,7 @@ import io.streamlift.protocol.wire.Bytes;
 import io.streamlift.storage.Chunk;
 import io.streamlift.storage.Samples;
 import io.streamlift.storage.Seal;
+import io.streamlift.storage.SealedIds;
 import io.streamlift.storage.SealedState;
 import io.streamlift.storage.ShardStorage;
 import io.streamlift.storage.ShuffledTasks;
@@ -164,7 +165,31 @@ class StoreModelTest {
             long first = read.getFirst().firstPosition();
             return !whole.isEmpty()
                     && first <= Math.max(floor, whole.getFirst().firstPosition())
-                    && describe(from(whole, floor)).equals(describe(from(read, floor)));
+                    && (backward || first <= from)
+                    && describe(masked(from(whole, first), at -> at < floor))
+                            .equals(describe(masked(read, at -> at < floor)));
+        }
+
+        /** Each chunk once, from the highest down. Only a walk that goes on below the floor may meet a longer copy of the last. */
+        boolean showsIds(List<SealedIds> ids, long from, long to) {
+            List<Chunk> whole = page(this, from, to, true).reversed();
+            if (ids.size() < whole.size() || whole.isEmpty()) {
+                return ids.isEmpty() && (whole.isEmpty() || to <= floor);
+            }
+            long reached = to;
+            for (int i = 0; i < ids.size(); i++) {
+                Chunk chunk = whole.get(Math.min(i, whole.size() - 1));
+                long first = ids.get(i).firstPosition();
+                if (reached <= from
+                        || first >= reached
+                        || first < chunk.firstPosition()
+                        || first > Math.max(floor, chunk.firstPosition())
+                        || first + ids.get(i).count() != chunk.endPosition()) {
+                    return false;
+                }
+                reached = first;
+            }
+            return true;
         }
 
         List<Chunk> live() {
@@ -496,6 +521,20 @@ class StoreModelTest {
             long from = random.nextLong(end + 1);
             long to = random.nextBoolean() ? end : random.nextLong(from, end + 3);
             boolean backward = random.nextBoolean();
+            read(shard, stream, from, to, backward);
+            readIds(shard, stream, 0, end);
+            // Below the floor the store owes nothing, so what lies above it is asked for by itself, as a node does.
+            long floor = possible(since, stream).getFirst().floor();
+            if (from < floor && floor < to) {
+                read(shard, stream, floor, to, backward);
+            }
+            if (floor > 0) {
+                readIds(shard, stream, floor, end);
+            }
+        }
+
+        void read(ShardStorage shard, StreamName stream, long from, long to, boolean backward) {
+            int since = applied;
             shard.readHistory(
                     stream,
                     from,
@@ -506,23 +545,26 @@ class StoreModelTest {
                     chunks -> assertThat(possible(since, stream))
                             .as("%s from %d to %d gave %s", stream, from, to, describe(chunks))
                             .anyMatch(replica -> replica.shows(chunks, from, to, backward)));
+        }
+
+        void readIds(ShardStorage shard, StreamName stream, long from, long to) {
+            int since = applied;
             shard.readIds(
                     stream,
-                    0,
-                    end,
+                    from,
+                    to,
                     0,
                     Integer.MAX_VALUE,
                     ids -> assertThat(possible(since, stream))
-                            .anyMatch(replica -> (ids.isEmpty() && end <= replica.floor())
-                                    || page(replica, 0, end, true).reversed().stream()
-                                            .map(chunk -> Math.max(replica.floor(), chunk.firstPosition()) + "-"
-                                                    + chunk.endPosition())
-                                            .toList()
-                                            .equals(ids.stream()
-                                                    .map(each -> Math.max(replica.floor(), each.firstPosition()) + "-"
-                                                            + (each.firstPosition() + each.count()))
-                                                    .distinct()
-                                                    .toList())));
+                            .as(
+                                    "%s from %d to %d gave %s",
+                                    stream,
+                                    from,
+                                    to,
+                                    ids.stream()
+                                            .map(each -> each.firstPosition() + "+" + each.count())
+                                            .toList())
+                            .anyMatch(replica -> replica.showsIds(ids, from, to)));
         }
 
         /** A scan is no snapshot, so it is checked only if nothing was sealed meanwhile. */

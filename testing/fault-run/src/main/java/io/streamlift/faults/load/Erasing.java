@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 /** Appends to streams of its own, erases some of their events, and reads those at once. Two of the waves' groups have them. */
 final class Erasing implements AutoCloseable {
     private static final int STREAMS = 12;
-    private static final int SCENES_PER_SECOND = 20;
     private static final int MAX_SCENES = 1_000;
 
     private final Recorder recorder;
@@ -39,8 +38,8 @@ final class Erasing implements AutoCloseable {
         return streams;
     }
 
-    void start(SplittableRandom seeds) {
-        scenes.offer(() -> scenes.pace(SCENES_PER_SECOND, seeds, scenes, this::play));
+    void start(int perSecond, SplittableRandom seeds) {
+        scenes.offer(() -> scenes.pace(perSecond, seeds, scenes, this::play));
     }
 
     void stop() throws InterruptedException {

@@ -20,6 +20,9 @@ public final class Extensions implements AutoCloseable {
     private static final int STREAMS_SHARE = 20;
 
     private static final int REQUESTS_SHARE = 8;
+    private static final int LIGHT_RATE = 100;
+    private static final int INTRUDERS_RATE = 40;
+    private static final int MOST_ERASING_RATE = 20;
     private static final int FEED_PARTITIONS = 4;
     private static final Duration FEED_KEEPS = Duration.ofDays(1);
 
@@ -63,14 +66,16 @@ public final class Extensions implements AutoCloseable {
         return all;
     }
 
+    /** Below {@link #LIGHT_RATE} the additions shrink with the ordinary load, so that a small machine can carry a run at all. */
     public void start(int ordinaryRequestsPerSecond) throws InterruptedException {
         enableFeed();
         groups.getFirst().start(false, feedSeeds.split());
         groups.getLast().start(true, feedSeeds.split());
-        erasing.start(feedSeeds.split());
-        trimming.start(Math.max(100, ordinaryRequestsPerSecond / REQUESTS_SHARE), seeds());
+        int light = Math.min(LIGHT_RATE, ordinaryRequestsPerSecond);
+        erasing.start(Math.clamp(ordinaryRequestsPerSecond / 20, 4, MOST_ERASING_RATE), feedSeeds.split());
+        trimming.start(Math.max(light, ordinaryRequestsPerSecond / REQUESTS_SHARE), seeds());
         if (intruders != null) {
-            intruders.start(seeds());
+            intruders.start(Math.ceilDiv(INTRUDERS_RATE * light, LIGHT_RATE), seeds());
         }
     }
 

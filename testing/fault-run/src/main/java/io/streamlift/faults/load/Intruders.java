@@ -29,7 +29,6 @@ import java.util.UUID;
  * revoking tokens. The streams are those of the load, so whatever an intruder changed would show there too.
  */
 final class Intruders implements AutoCloseable {
-    private static final int PER_SECOND = 40;
     private static final int MAX_PROBES = 2_000;
     private static final Duration REVOKED_WITHIN = Duration.ofSeconds(60);
 
@@ -69,7 +68,7 @@ final class Intruders implements AutoCloseable {
         revoke(revoked, standing.getLast());
     }
 
-    void start(SplittableRandom seeds) {
+    void start(int perSecond, SplittableRandom seeds) {
         SplittableRandom own = seeds.split();
         tasks.offer(() -> {
             while (tasks.rest(1_000)) {
@@ -77,7 +76,7 @@ final class Intruders implements AutoCloseable {
             }
         });
         tasks.offer(() -> tasks.pace(
-                PER_SECOND, seeds, tasks, random -> trespass(standing.get(random.nextInt(standing.size())), random)));
+                perSecond, seeds, tasks, random -> trespass(standing.get(random.nextInt(standing.size())), random)));
     }
 
     void stop() throws InterruptedException {

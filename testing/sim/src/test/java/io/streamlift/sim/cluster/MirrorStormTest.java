@@ -20,7 +20,9 @@ import io.streamlift.sim.world.Dice;
 import io.streamlift.sim.world.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,8 +61,10 @@ class MirrorStormTest {
         private boolean mayIntrude = true;
         private boolean promoting;
 
-        /** Until the mirror has caught up again, the standby may lack what it had. */
-        private boolean hasLostDisk;
+        /** The streams that the standby has lost. No lag that reaches back before their recovery speaks for them. */
+        private final Set<StreamName> lostOnStandby = new HashSet<>();
+
+        private long recoveredMillis = Long.MAX_VALUE;
 
         private int faultsOpen;
 
@@ -88,24 +92,21 @@ class MirrorStormTest {
                 loseDiskOfStandby();
                 storm(ofSeconds(8));
             }
-            boolean recoversSource = dice.chance(0.4);
-            if (recoversSource) {
-                recoverNodeOfSource();
+            Set<StreamName> recovered = new HashSet<>();
+            if (dice.chance(0.4)) {
+                recovered.addAll(recoverNodeOfSource());
                 storm(ofSeconds(5));
             }
             writing = false;
             heal();
             clusters.eventually(() -> streams.stream().allMatch(MirroredStream::isIdle));
-            if (recoversSource) {
-                releaseWhatTheStandbyTakesForLost();
-            }
             runFor(TwoClusters.LONGEST_DELAY);
             clusters.awaitCaughtUp();
+            releaseWhatTheStandbyTakesForLost(recovered);
             assertThat(clusters.report().problems()).isEmpty();
             assertThat(contents(clusters.standby)).isEqualTo(contents(clusters.source));
 
-            streams.forEach(MirroredStream::forgetShown);
-            hasLostDisk = false;
+            lostOnStandby.clear();
             mayIntrude = false;
             writing = true;
             storm(ofSeconds(dice.between(1, 8)));
@@ -154,15 +155,19 @@ class MirrorStormTest {
         private void loseDiskOfStandby() {
             heal();
             clusters.eventually(() -> clusters.standby.streams().stream().noneMatch(SimStream::isMoving));
-            hasLostDisk = true;
             SimNode lost = dice.pick(clusters.standby.nodes());
+            clusters.standby.streams().stream()
+                    .filter(stream -> stream.record().exists() && !stream.record().quorum().majority(id -> id != lost.id()))
+                    .forEach(stream -> lostOnStandby.add(stream.name()));
+            streams.stream().filter(stream -> lostOnStandby.contains(stream.name)).forEach(MirroredStream::forgetShown);
             clusters.loseStandbyNodes(lost::equals);
+            recoveredMillis = clusters.wallMillis();
             lost.wipeDisk();
             lost.start();
         }
 
         /** A node is retired by force under load, and its streams are salvaged whole from its disk. */
-        private void recoverNodeOfSource() {
+        private List<StreamName> recoverNodeOfSource() {
             heal();
             SimulatedCluster source = clusters.source;
             clusters.eventually(() -> source.streams().stream().noneMatch(SimStream::isMoving));
@@ -172,28 +177,40 @@ class MirrorStormTest {
             lost.retireKeepingDisk();
             lost.start();
             clusters.eventually(lost::isServing);
+            List<StreamName> recovered = new ArrayList<>();
             for (SimStream stream : List.copyOf(source.streams())) {
                 if (stream.needsRecovery()) {
+                    recovered.add(stream.name());
                     OldDisk.Copy copy = lost.oldDisks().getLast().copyOf(stream, 1 << 20);
                     stream.recover(stream.planRecovery(copy == null ? List.of() : List.of(copy)), lost);
                     stream.confirmReset();
                 }
             }
+            return recovered;
         }
 
-        /** A truncation that a mirror first sees with a recovery counts as a loss, until the source deletes a later event. */
-        private void releaseWhatTheStandbyTakesForLost() {
-            clusters.awaitCaughtUp();
-            for (MirrorReport.Problem problem : clusters.report().problems()) {
+        /**
+         * A truncation that a mirror first sees with a recovery counts as a loss, until the source deletes a later event. Only such a stream
+         * may be named, and it is compared before anything is deleted.
+         */
+        private void releaseWhatTheStandbyTakesForLost(Set<StreamName> recovered) {
+            List<MirrorReport.Problem> problems = clusters.report().problems();
+            for (MirrorReport.Problem problem : problems) {
                 assertThat(problem.reason()).contains("recovery has given up");
+                assertThat(problem.stream()).isIn(recovered);
                 MirroredStream stream = streams.stream()
                         .filter(each -> each.name.equals(problem.stream()))
                         .findFirst()
                         .orElseThrow();
+                stream.requireOnlyTruncatedEventsToBeKept();
                 stream.append(1, 1);
                 clusters.eventually(stream::isIdle);
                 stream.truncateAll();
                 clusters.eventually(stream::isIdle);
+            }
+            if (!problems.isEmpty()) {
+                runFor(TwoClusters.LONGEST_DELAY);
+                clusters.awaitCaughtUp();
             }
         }
 
@@ -281,7 +298,7 @@ class MirrorStormTest {
                         var check = stream.checkOfRead(promisedMillis);
                         return TwoClusters.read(clusters.standby, stream.name)
                                 .thenAccept(shown -> shown.ifPresent(events -> {
-                                    if (hasLostDisk) {
+                                    if (lostOnStandby.contains(stream.name) && promisedMillis <= recoveredMillis) {
                                         stream.requirePrefix(events, 0);
                                     } else {
                                         check.accept(events);

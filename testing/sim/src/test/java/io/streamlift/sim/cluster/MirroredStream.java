@@ -51,6 +51,7 @@ final class MirroredStream {
     private final NavigableMap<Long, Long> acknowledged = new TreeMap<>(Map.of(0L, 0L));
 
     private long mayBeGoneBelow;
+    private long truncatedBelow;
 
     /** The last end at which a truncation has left the source's stream empty. */
     private long emptiedAt;
@@ -106,6 +107,7 @@ final class MirroredStream {
 
     void truncate(long before) {
         mayBeGoneBelow = Math.max(mayBeGoneBelow, before);
+        truncatedBelow = Math.max(truncatedBelow, before);
         emptiedAt = before == events.size() ? before : emptiedAt;
         retain(new RetentionChange(before, null, false), () -> {});
     }
@@ -133,7 +135,19 @@ final class MirroredStream {
         };
     }
 
-    /** The standby has lost a disk. */
+    /** For a stream at rest. The standby has more than the source, and that is only what the source was told to delete. */
+    void requireOnlyTruncatedEventsToBeKept() {
+        List<StoredEvent> source = clusters.source.await(TwoClusters.read(clusters.source, name)).orElseThrow();
+        List<StoredEvent> standby = clusters.standby.await(TwoClusters.read(clusters.standby, name)).orElseThrow();
+        long sourceFirst = source.isEmpty() ? events.size() : source.getFirst().position();
+        assertThat(standby).as(name + " on the standby").isNotEmpty();
+        assertThat(standby.getFirst().position()).isLessThan(Math.min(sourceFirst, truncatedBelow));
+        // It takes later events only if the source still has its last one.
+        boolean isJoined = standby.getLast().position() >= sourceFirst;
+        requirePrefix(standby, isJoined ? clusters.wallMillis() : 0);
+    }
+
+    /** The standby has lost this stream. */
     void forgetShown() {
         shownEnd = 0;
     }
