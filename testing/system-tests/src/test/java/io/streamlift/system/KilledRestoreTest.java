@@ -221,7 +221,11 @@ class KilledRestoreTest {
     private static void killRestoreAndSeeAppendsRefused(TestCluster cluster, Path backup) throws Exception {
         killRestore(cluster, backup.toString(), "s", FIRST_EVENTS);
 
-        assertThat(appendInHaste(cluster)).isNotInstanceOf(AppendResult.Appended.class);
+        TestCluster.eventually("the Java client's deadline falls between two attempts", () -> {
+            AppendResult result = appendInHaste(cluster);
+            assertThat(result).isInstanceOfAny(AppendResult.Refused.class, AppendResult.Unknown.class);
+            return result.toString().contains("the restore of this stream has not finished");
+        });
         assertThat(answerToOneAppend(cluster)).isInstanceOfSatisfying(Response.Failure.class, failure -> {
             assertThat(failure.code()).isEqualTo(ErrorCode.REFUSED);
             assertThat(failure.message()).contains("the restore of this stream has not finished");

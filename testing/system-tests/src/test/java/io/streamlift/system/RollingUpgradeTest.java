@@ -106,6 +106,9 @@ class RollingUpgradeTest {
         cluster.cli("cluster finalize").failedSaying("not been reported by " + node.name() + ".");
         assertThat(cluster.cli("node list").succeeded().out()).contains("at version " + FROM + ". 5 of 6 servers");
         restart(node, NEWER);
+
+        // The older members must find no such command in the log when they come back.
+        newRequestsAreRefused();
     }
 
     @Test

@@ -100,10 +100,17 @@ class TokenLimitsTest {
             StreamliftClient hurried = client.withDeadline(Duration.ofSeconds(4));
             long beganNanos = System.nanoTime();
 
-            List<AppendResult> results =
-                    IntStream.range(0, 500).mapToObj(_ -> hurried.append("native", events(1, 1))).toList().stream()
-                            .map(CompletableFuture::join)
-                            .toList();
+            List<AppendResult> results = IntStream.range(0, 500)
+                    .mapToObj(_ -> hurried.append("native", events(1, 1)).thenApply(result -> {
+                        assertThat(!(result instanceof AppendResult.Unknown) || secondsSince(beganNanos) > 3.9)
+                                .as("only a deadline leaves an append in doubt: " + result)
+                                .isTrue();
+                        return result;
+                    }))
+                    .toList()
+                    .stream()
+                    .map(CompletableFuture::join)
+                    .toList();
 
             long stored = results.stream()
                     .filter(AppendResult.Appended.class::isInstance)

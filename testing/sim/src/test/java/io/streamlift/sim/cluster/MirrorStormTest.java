@@ -22,8 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -157,9 +157,12 @@ class MirrorStormTest {
             clusters.eventually(() -> clusters.standby.streams().stream().noneMatch(SimStream::isMoving));
             SimNode lost = dice.pick(clusters.standby.nodes());
             clusters.standby.streams().stream()
-                    .filter(stream -> stream.record().exists() && !stream.record().quorum().majority(id -> id != lost.id()))
+                    .filter(stream -> stream.record().exists()
+                            && !stream.record().quorum().majority(id -> id != lost.id()))
                     .forEach(stream -> lostOnStandby.add(stream.name()));
-            streams.stream().filter(stream -> lostOnStandby.contains(stream.name)).forEach(MirroredStream::forgetShown);
+            streams.stream()
+                    .filter(stream -> lostOnStandby.contains(stream.name))
+                    .forEach(MirroredStream::forgetShown);
             clusters.loseStandbyNodes(lost::equals);
             recoveredMillis = clusters.wallMillis();
             lost.wipeDisk();

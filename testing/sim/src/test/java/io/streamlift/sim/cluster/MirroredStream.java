@@ -137,8 +137,10 @@ final class MirroredStream {
 
     /** For a stream at rest. The standby has more than the source, and that is only what the source was told to delete. */
     void requireOnlyTruncatedEventsToBeKept() {
-        List<StoredEvent> source = clusters.source.await(TwoClusters.read(clusters.source, name)).orElseThrow();
-        List<StoredEvent> standby = clusters.standby.await(TwoClusters.read(clusters.standby, name)).orElseThrow();
+        List<StoredEvent> source =
+                clusters.source.await(TwoClusters.read(clusters.source, name)).orElseThrow();
+        List<StoredEvent> standby =
+                clusters.standby.await(TwoClusters.read(clusters.standby, name)).orElseThrow();
         long sourceFirst = source.isEmpty() ? events.size() : source.getFirst().position();
         assertThat(standby).as(name + " on the standby").isNotEmpty();
         assertThat(standby.getFirst().position()).isLessThan(Math.min(sourceFirst, truncatedBelow));

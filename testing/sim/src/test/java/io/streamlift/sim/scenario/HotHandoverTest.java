@@ -84,16 +84,17 @@ class HotHandoverTest {
     }
 
     @Test
-    void theNextInLineGivesTheIdsUpOnceTheStreamIsQuiet() {
-        SimNode next = growToThree().get(1);
+    void bothFollowersGiveTheIdsUpOnceTheStreamIsQuiet() {
+        List<SimNode> followers = growToThree().subList(1, 3);
         storeBulk(100, 1_000, new ArrayList<>());
-        assertThat(next.stats().get("id_bytes")).isPositive();
+        followers.forEach(each -> assertThat(each.stats().get("id_bytes")).isPositive());
 
         for (int i = 0; i < 10; i++) {
             store("now and then");
             cluster.runFor(ofSeconds(10));
         }
-        assertThat(next.stats()).containsEntry("id_bytes", 0L).containsEntry("rows", 1L);
+        followers.forEach(
+                each -> assertThat(each.stats()).containsEntry("id_bytes", 0L).containsEntry("rows", 1L));
     }
 
     @Test
