@@ -87,7 +87,7 @@ class ThirdVersionVouchTest {
         scene.pass(6_000);
 
         assertThat(scene.askUntilAnswered(new Retire("n1", false, false))).isInstanceOf(Rejected.class);
-        scene.retire(1);
+        retireTheOldDiskByForce();
 
         assertThat(startHavingHeard(3, 500)).isInstanceOf(Booted.class);
     }
@@ -96,7 +96,7 @@ class ThirdVersionVouchTest {
     void aTrueVouchAfterThatDoesNotJoinTheTwoHistories() {
         vouchFor(1, 2);
         requireKeptApart();
-        scene.retire(1);
+        retireTheOldDiskByForce();
         scene.startTogether(List.of(scene.node(2), scene.node(3)));
         scene.pass(6_000);
         assertThat(scene.registry.view().needsRecovery(scene.record(STREAM))).isTrue();
@@ -171,6 +171,10 @@ class ThirdVersionVouchTest {
     private void replaceTheThirdMember() {
         scene.add();
         assertThat(scene.move(STREAM, 1, 2, 4).lists(3)).isFalse();
+    }
+
+    private void retireTheOldDiskByForce() {
+        assertThat(scene.askUntilAnswered(new Retire("n1", true, false))).isInstanceOf(RegistryReply.Done.class);
     }
 
     private void requireKeptApart() {

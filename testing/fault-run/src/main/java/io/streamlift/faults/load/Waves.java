@@ -28,6 +28,8 @@ import java.util.stream.Collectors;
 
 /** Keeps growing, moving and shrinking the groups of streams, each with one wave at a time, and checks every result. */
 public final class Waves {
+    public static final int MAX_FACTOR = 5;
+
     private static final int STREAMS_CHECKED = 25;
 
     /** Longer than any run of faults that could hold a wave up. */
@@ -125,7 +127,7 @@ public final class Waves {
     }
 
     private static WaveSpec draw(Selection selection, int leastFactor, List<String> nodes, SplittableRandom random) {
-        int factor = Math.min(nodes.size(), random.nextInt(3) == 0 ? 3 : random.nextInt(leastFactor, 6));
+        int factor = Math.min(nodes.size(), random.nextInt(3) == 0 ? 3 : random.nextInt(leastFactor, MAX_FACTOR + 1));
         WaveSpec spec = WaveSpec.of(selection, factor).withExistingOnly(true);
         if (random.nextBoolean()) {
             return spec;

@@ -95,14 +95,14 @@ final class Maintenance {
         });
     }
 
-    /** The streams are salvaged from its disk before a new machine takes its name. */
+    /** The streams are salvaged from its disk before a new machine takes its name, if the others can do without that. */
     void retireDead(LocalProcess node) throws InterruptedException, IOException {
         waves.holdDuring(() -> {
             stage.span(false, Restarts.TIMED_MILLIS, () -> {
                 disks.remove(node);
                 retire(node, true);
             });
-            salvage.recoverLostStreams();
+            salvage.recoverLostStreams(node);
             stage.start(node);
             rebalanceOnto(node);
         });

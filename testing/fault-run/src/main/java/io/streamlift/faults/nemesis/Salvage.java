@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -114,6 +115,11 @@ final class Salvage {
 
     /** If a node has been retired since the last time, checks the list of lost streams and recovers what it can. */
     void recoverLostStreams() throws InterruptedException, IOException {
+        recoverLostStreams(null);
+    }
+
+    /** The spare machine is started only if the manual says that a node is needed. */
+    void recoverLostStreams(@Nullable LocalProcess spare) throws InterruptedException, IOException {
         long nowRetired = stage.operator.status().nodes().stream()
                 .filter(node -> node.info().state() == NodeInfo.State.RETIRED)
                 .count();
@@ -123,10 +129,13 @@ final class Salvage {
             // A wave leaves lost streams out, so one that was recovered as a wave ended would seem to have been missed.
             stage.load.waves().holdDuring(() -> {
                 stage.load.survey().lostStreams();
-                recover(copies, false);
+                recover(copies, false, spare);
                 if (isALiveDiskNeeded()) {
                     stage.load.survey().lostStreams();
-                    recover(copies, true);
+                    recover(copies, true, spare);
+                }
+                if (spare != null && stage.operator.nodes().size() < Waves.MAX_FACTOR) {
+                    stage.start(spare);
                 }
                 // Repair must give each recovered stream its factor back. No tail of the run starts from a stored
                 // position.
@@ -151,7 +160,8 @@ final class Salvage {
                 .anyMatch(entry -> entry.record().nodes().count(living::contains) > 0);
     }
 
-    private void recover(List<Path> copies, boolean allowEmpty) throws InterruptedException, IOException {
+    private void recover(List<Path> copies, boolean allowEmpty, @Nullable LocalProcess spare)
+            throws InterruptedException, IOException {
         Population population = stage.load.population();
         Map<String, NodeList> lost = lostStreams();
         if (lost.isEmpty()) {
@@ -166,17 +176,27 @@ final class Salvage {
         }
         copies.forEach(copy -> command.addAll(List.of("--from-dir", copy.toString())));
         stage.say("recover " + lost.size() + " lost streams, with " + copies.size() + " directories to look in");
+        Set<Integer> holdingLeftCopies = stage.operator.status().nodes().stream()
+                .filter(node -> node.toDrop() > 0)
+                .map(node -> node.info().id())
+                .collect(Collectors.toSet());
+        boolean needsSpare = false;
         long start = stage.recorder.now();
         for (String line : stage.cluster.command(command)) {
             JsonNode result = JSON.readTree(line);
             String stream = result.get("stream").asString();
             NodeList quorum = lost.remove(stream);
-            if (quorum != null) {
+            String note = result.get("note").asString();
+            if (quorum != null
+                    && spare != null
+                    && note.startsWith("no other node is up that could take")
+                    && living.stream().allMatch(id -> quorum.contains(id) || holdingLeftCopies.contains(id))) {
+                needsSpare = true;
+            } else if (quorum != null) {
                 // Each acknowledged event is on a majority, and so on at least one of any half of the quorum.
                 boolean whole = 2 * quorum.count(id -> living.contains(id) || sound.contains(id)) >= quorum.size();
                 long length = result.hasNonNull("node") ? result.get("end").asLong() : Entry.NOWHERE;
                 List<Integer> ids = quorum.stream().boxed().toList();
-                String note = result.get("note").asString();
                 stage.recorder.add(new Entry.Recovery(stream, start, stage.recorder.now(), ids, whole, length, note));
                 if (length != Entry.NOWHERE && population.recovered(stream, length)) {
                     shortened++;
@@ -187,6 +207,11 @@ final class Salvage {
                 Promise.RECOVERY,
                 lost.isEmpty(),
                 "'stream recover --all' reports on every lost stream, but for " + lost.size() + "; see commands.log");
+        if (spare != null && needsSpare) {
+            stage.recorder.note("episode", "RETIRE_DEAD_NODE whose streams had copies on every other node");
+            stage.start(spare);
+            recover(copies, allowEmpty, null);
+        }
     }
 
     private List<Path> copies() throws IOException {

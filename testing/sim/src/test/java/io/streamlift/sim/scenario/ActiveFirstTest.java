@@ -38,6 +38,7 @@ class ActiveFirstTest {
         assertThat(countBegun(quiet)).isLessThan(quiet.size() / 2);
         cluster.runUntil(() -> countMoved(quiet) >= quiet.size() / 2);
         assertThat(countMoved(idle)).isBetween(IDLE / 5L, IDLE / 2L);
+        cluster.runUntil(() -> countMoved(quiet) >= quiet.size() * 3L / 4);
         cluster.runUntil(() -> countMoved(quiet) == quiet.size());
         assertThat(countMoved(idle)).as("the active streams end first").isLessThan(IDLE * 9L / 10);
 
