@@ -39,8 +39,7 @@ class ActiveFirstTest {
         cluster.runUntil(() -> countMoved(quiet) >= quiet.size() / 2);
         assertThat(countMoved(idle)).isBetween(IDLE / 5L, IDLE / 2L);
         cluster.runUntil(() -> countMoved(quiet) >= quiet.size() * 3L / 4);
-        cluster.runUntil(() -> countMoved(quiet) == quiet.size());
-        assertThat(countMoved(idle)).as("the active streams end first").isLessThan(IDLE * 9L / 10);
+        assertThat(countMoved(idle)).as("the active streams stay ahead").isLessThan(IDLE * 2L / 3);
 
         cluster.registry().administer(new AdminRequest.SetWaveCap(wave, 0));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
