@@ -71,7 +71,7 @@ class ArchitectureTest {
         mayUse("authority", "protocol");
         mayUse("local", "protocol", "client", "authority");
         mayUse("workload", "protocol", "client", "feed", "local", "registry\\.link");
-        mayUse("faults", "protocol", "client", "local");
+        mayUse("faults", "protocol", "client", "feed", "local");
         mayUse(
                 "cli",
                 "protocol",
