@@ -15,6 +15,11 @@ public sealed interface Entry {
     /** In place of the number of an event that is not, byte for byte, one that the run wrote. */
     long GARBLED = -1;
 
+    /** In place of the number of an event that has been erased, and of an erasure. */
+    long ERASED = -2;
+
+    long ERASURE = -3;
+
     /** The {@code via} of the reads that fetch each whole stream at the end. */
     String READ_BACK = "read-back";
 
@@ -23,6 +28,9 @@ public sealed interface Entry {
 
     /** Streams with this in their names are truncated, limited and deleted. No other is. */
     String TRIMMED = "trimmed-";
+
+    /** Streams with this in their names have events erased. No other has. */
+    String ERASING = "erasing-";
 
     /** How the {@code via} of a gRPC request begins. */
     String GRPC = "grpc://";
@@ -96,6 +104,48 @@ public sealed interface Entry {
         }
     }
 
+    /** The erasure of the event at {@code target}. If it is OK, it is itself stored at {@code position}. */
+    record Erase(
+            String stream, String via, long start, long end, long target, Outcome outcome, long position, String detail)
+            implements Call {
+        public Erase inDoubt() {
+            return new Erase(stream, via, start, end, target, Outcome.UNKNOWN, NOWHERE, detail);
+        }
+
+        public Append asAppendOf(long event) {
+            long next = position == NOWHERE ? NOWHERE : position + 1;
+            return new Append(stream, via, start, end, event, 1, NOWHERE, outcome, position, next, detail);
+        }
+    }
+
+    /** The kinds of the feed's items about a stream. */
+    enum News {
+        EVENTS,
+        SKIPPED,
+        TRUNCATED,
+        DELETED,
+        RECOVERED
+    }
+
+    /**
+     * A worker was given an item about the positions from {@code from} up to {@code next}. For a recovery both are its cut,
+     * and only the first item about it is recorded.
+     *
+     * @param group the run's number for the group, which is another after each reset
+     */
+    record Fed(String stream, int group, long end, News news, long from, long next, List<Seen> seen)
+            implements OfStream {
+        public boolean tellsOfDeletion() {
+            return news == News.TRUNCATED || news == News.DELETED;
+        }
+    }
+
+    /** The group exists, and is owed all that begins from now on in the streams with that prefix. */
+    record GroupBegan(long end, int group, String prefix) implements Entry {}
+
+    /** The load had ended, and the run has waited for the group to be told everything. */
+    record GroupEnded(long end, int group) implements Entry {}
+
     /** An event, and where it was said to be. */
     record Seen(long at, long event) {}
 
@@ -110,7 +160,14 @@ public sealed interface Entry {
             Outcome outcome,
             List<Seen> seen,
             String detail)
-            implements Call {}
+            implements Call {
+        public Read withOrdinaryEventsOnly() {
+            List<Seen> ordinary = seen.stream()
+                    .filter(each -> each.event() != ERASED && each.event() != ERASURE)
+                    .toList();
+            return new Read(stream, via, start, end, from, limit, backward, outcome, ordinary, detail);
+        }
+    }
 
     /** A subscription that asked for one position was told that it starts at {@code from}. */
     record TailOpened(String stream, long tail, String via, long start, long end, long asked, long from)
@@ -162,6 +219,9 @@ public sealed interface Entry {
 
     /** The run has the load of an extended one, and is held to its limits too. */
     record Extended(long end) implements Entry {}
+
+    /** The record is that of one part of a run, whose other parts have clusters of their own. */
+    record PartOfRun(long end, int number, int parts) implements Entry {}
 
     /** For people: a fault, a wave, or the state of the cluster. */
     record Note(long end, String topic, String text) implements Entry {}
