@@ -98,6 +98,7 @@ async def salvage_after_a_power_cut(first):
         await come_to_rest(o)
         began, (code, text) = now(), await c.offline("backup", "salvage", folder, *(node.data for node in c.nodes))
         o.finding(93, code == 0, f"a salvage from every node's directory exited with {code}: {text[-600:]}")
+        await o.load.disconnect()  # The next cluster has the same addresses.
         await c.down()
         async with first.aside() as new:
             code, lines = await new.c.command("backup", "restore", folder, "--unpaced")

@@ -1,23 +1,23 @@
 """Backups in a bucket of SeaweedFS, which listens on the run's own loopback interface."""
-import contextlib, json, os, shutil, signal, subprocess
+import contextlib, json, os, secrets, shutil, signal, subprocess
 from asyncio import ensure_future, sleep
 from backups import save_in_a_storm_and_restore
 from cluster import SetUpFailed, run
 from episodes import episode
 
-PROMISE, ENDPOINT, BUCKET = 166, "http://127.0.0.1:8333", "backups"
+PORT = 23000 + 4 * secrets.randbelow(250)  # SeaweedFS names sockets in /tmp after its ports, so another run's must differ
+PROMISE, ENDPOINT, BUCKET = 166, f"http://127.0.0.1:{PORT}", "backups"
 IDENTITIES = {"identities": [{"name": "writer", "credentials": [{"accessKey": "writer", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}]}
 
 
 @contextlib.asynccontextmanager
 async def seaweed(o, folder):
-    if not shutil.which("weed"):
-        raise SetUpFailed("it needs SeaweedFS's weed on the PATH")
     os.mkdir(folder)
     with open(f"{folder}/identities.json", "w") as file:
         json.dump(IDENTITIES, file)
     server = subprocess.Popen(["weed", "server", "-s3", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0", "-volume.max=100",
                                "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=100MiB", f"-dir={folder}", f"-s3.config={folder}/identities.json",
+                               *(f"-{part}.port={PORT + at}" for at, part in enumerate(("s3", "master", "volume", "filer"))),
                                "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"], cwd=folder, stdout=open(f"{folder}.log", "w"), stderr=subprocess.STDOUT)
 
     async def has_bucket():

@@ -1,6 +1,7 @@
 """A second cluster with clients and a record of its own, for episodes that change a cluster for good."""
 import asyncio, contextlib, os
 from cluster import now
+from scopes import cancel
 
 
 @contextlib.asynccontextmanager
@@ -38,7 +39,6 @@ async def busy_aside(first, **shape):
 async def come_to_rest(o):
     """Sends nothing more, and waits until every call and tail has been recorded."""
     o.waving = o.load.sending = o.load.tailing = False
-    for task in o.background:
-        task.cancel()
+    await cancel(o.background)
     while any(count for kind, count in o.load.busy.items() if kind != "other"):
         await asyncio.sleep(0.1)

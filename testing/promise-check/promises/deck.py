@@ -1,5 +1,5 @@
 """All the episodes, and the one queue from which every lane takes them, longest first."""
-import contextlib, fcntl, json, os, random, time
+import contextlib, fcntl, json, os, random, shutil, time
 import episodes
 from cluster import HERE
 from episodes import CARVE_OUTS, EPISODES, LIGHT, STANDALONE
@@ -11,6 +11,8 @@ GROUPS |= {"all": list(EPISODES), "carve_outs": CARVE_OUTS, "loaded": [name for 
 
 with open(f"{os.path.dirname(HERE)}/seconds.txt") as lines:
     SECONDS = {name: int(seconds.lstrip("~")) for name, seconds in (line.split() for line in lines if not line.startswith("#"))}
+TOOLS = {"weed": ["backups_in_a_bucket"], "chromium": ["monitoring", "browsers_and_plain_servers"], "patch": ["upgrade_and_finalize"],
+         **dict.fromkeys(("setpriv", "taskset", "curl", "openssl", "ss", "fallocate"), GROUPS["all"])}
 UNMEASURED_SECONDS = 60
 SHUFFLED_WITHIN_SECONDS = 20
 
@@ -26,6 +28,10 @@ def select(words):
         names = GROUPS.get(word.lstrip("-")) or [EPISODES[word.lstrip("-")].__name__]
         deck = [name for name in deck if name not in names] if word.startswith("-") else deck + names
     return deck
+
+
+def missing_tools(deck):
+    return [tool for tool, names in TOOLS.items() if set(names) & set(deck) and not shutil.which(tool)]
 
 
 def longest_first(deck, seed):

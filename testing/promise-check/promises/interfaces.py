@@ -3,7 +3,7 @@ import base64, glob, os, re, shutil
 from asyncio import gather, sleep
 from busy import recorded_aside
 from cluster import SetUpFailed, launcher, run
-from episodes import episode, standalone
+from episodes import episode, heavy_standalone, standalone
 from load import path
 
 
@@ -96,7 +96,7 @@ async def strange_cluster(first):
         o.finding(61, not await member.serving(8), "a registry was made without --create")
 
 
-@standalone
+@heavy_standalone
 async def readme(o):
     """Its commands run as they are written, but for the directory. The client has been installed beforehand, while there was a network."""
     tour = re.search(r"\n## In five minutes\n(.*?)\n## ", open("README.md").read(), re.S)[1]

@@ -5,6 +5,7 @@ from cluster import HERE, UNSHARE, now
 
 LARGE_CORES, SMALL_CORES, CORES_PER_SMALL_LANE = 5, 3, 16  # With that share, both kinds of lane end at about the same time.
 LARGE_GIB = 12
+SILENT_SECONDS = 1500  # after which a sitting has hung beyond the reach of its own time limits
 Lane = collections.namedtuple("Lane", "cores is_small")
 
 
@@ -35,8 +36,11 @@ async def run(directory, lanes, settings):
             sitting = await asyncio.create_subprocess_exec("setpriv", "--pdeathsig", "KILL", "taskset", "-c", ",".join(map(str, lane.cores)), *UNSHARE, sys.executable, "-B", f"{HERE}/sitting.py",
                                                            folder, mount_point, json.dumps(settings | {"first_episode": dealt}),
                                                            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, limit=1 << 26)
-            async for line in sitting.stdout:
-                print(f"{(now() - began) / 60:5.1f} min  lane {name} {line.decode(errors='replace').rstrip()[:600]}", flush=True)
+            try:
+                while line := await asyncio.wait_for(sitting.stdout.readline(), SILENT_SECONDS):
+                    print(f"{(now() - began) / 60:5.1f} min  lane {name} {line.decode(errors='replace').rstrip()[:600]}", flush=True)
+            except TimeoutError:
+                sitting.kill()
             await sitting.wait()
     try:
         await asyncio.gather(*itertools.starmap(run_lane, enumerate(lanes, 1)))

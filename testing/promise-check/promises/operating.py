@@ -154,9 +154,7 @@ async def overlapping_waves(o):
 
 async def page(node, fragment=""):
     """What the console shows, as a browser has drawn it."""
-    if not shutil.which("chromium"):
-        raise SetUpFailed("needs chromium")
-    code, text = await run("node", f"{HERE}/page.js", shutil.which("chromium"), f"http://{node.ip}:{node.cluster.port + 1}/{fragment}")
+    code, text = await run("node", f"{HERE}/page.js", shutil.which("chromium"), f"http://{node.ip}:{node.cluster.port + 1}/{fragment}", env={"TMPDIR": "/dev/shm"})  # a short path for its sockets
     if code != 0:
         raise SetUpFailed(f"the browser failed: {text[:400]}")
     return text
