@@ -10,7 +10,6 @@ Failure = collections.namedtuple("Failure", "promise episode what time entries")
 SLOW_START = "A node is slow just after it starts"
 SHORT_OF_CPU = "Nodes that are short of CPU answer in seconds"
 ISOLATED = "An isolated node ends a whole gRPC BatchAppend"
-FILLED_DISK = "Copies go to a disk that another program has nearly filled"
 
 COLD_SECONDS, AT_ONCE_SECONDS = 30, 10
 SATURATED_IDLE_SHARE, SATURATED_ANSWER_SECONDS = 0.1, 4
@@ -83,10 +82,6 @@ def late_answer_on_saturated_cores(failure, situation):
     return failure.what.startswith(LATE_HTTP_ANSWER) and failure.entries[1]["seconds"] <= SATURATED_ANSWER_SECONDS + SLACK and situation.is_saturated(*span_of(failure))
 
 
-def repair_onto_a_disk_that_others_have_filled(failure, situation):
-    return failure.episode == "repair_spares_a_full_disk" and failure.what.endswith("on a disk that is 92% full")
-
-
 def isolated_node_ends_calls(failure, situation):
     return (failure.what.startswith(ENDED_GRPC_CALL) and "unavailable" in (call := failure.entries[0]).get("why", "").lower()
             and situation.was_cut_off(call["via"], call["t1"] - CUT_OFF_LASTS_SECONDS, call["t1"]))
@@ -95,8 +90,7 @@ def isolated_node_ends_calls(failure, situation):
 CASES = [(SLOW_START, late_answer_of_a_cold_node),
          (SLOW_START, wait_beside_cold_nodes),
          (SHORT_OF_CPU, late_answer_on_saturated_cores),
-         (ISOLATED, isolated_node_ends_calls),
-         (FILLED_DISK, repair_onto_a_disk_that_others_have_filled)]
+         (ISOLATED, isolated_node_ends_calls)]
 
 
 def issue_of(failure, situation):

@@ -71,10 +71,11 @@ async def old_copy_of_a_member_meets_the_newest(first):
 
 @standalone
 async def repair_spares_a_full_disk(first):
-    """Of two nodes that could take a dead one's replicas, one has a disk that another program has filled to 92%."""
+    """Of two nodes in one zone that could take a dead one's replicas, one has a disk that another program has filled to 92%."""
     async with first.aside(nodes=5) as o:
         c, names = o.c, [f"r/{i}" for i in range(40)]
-        dead, *survivors, full, roomy = o.random.sample(c.nodes, 5)
+        full, roomy = o.random.sample([node for node in c.nodes if node.zone == c.nodes[0].zone], 2)
+        dead, *survivors = o.random.sample(o.others(full, roomy), 3)
         await gather(*(o.post(name, "base", id=str(uuid.uuid4())) for name in names))
         if not await c.until(lambda: o.wave("r", 3, [dead, *survivors]), 20):
             raise SetUpFailed("a wave did not end")
