@@ -96,7 +96,12 @@ public record Hello(int version, Role role, UUID cluster, int from, int to, Stri
     }
 
     public Hello(int version, Role role, UUID cluster, int from, int to, String token) {
-        this(version, role, cluster, from, to, token, "", 0);
+        this(version, role, cluster, from, to, token, "");
+    }
+
+    /** A greeting that names no release. */
+    public Hello(int version, Role role, UUID cluster, int from, int to, String token, String relayTo) {
+        this(version, role, cluster, from, to, token, relayTo, 0);
     }
 
     public static Hello client(UUID cluster, int to) {
