@@ -83,7 +83,7 @@ A node with cores and heap to spare now also moves 8,000 idle streams, so that a
 
 It runs under `--no-warm-up` too, since any node that serves HTTP pays for it anyway. Only the tests' own clusters skip it. It does not cover TLS, nor the loop's own first append, which takes over 100 ms.
 
-`bin/check-promises --seed 1100103 --episodes kill_node,calm --minutes 1.5` ran on four cores of a crowded machine. RESULTS
+`bin/check-promises --seed 1100103 --episodes kill_node,calm --minutes 1.5` ran on four cores of a crowded machine. Before, 145 of 17,542 HTTP answers were late, and promises 12, 28, 34, 57 and 164 broke. Afterwards none of 14,897 was late, and all held. That is one run each, and the first played two restarts where the second played one.
 
 ## One core
 
