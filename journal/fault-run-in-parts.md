@@ -28,9 +28,9 @@ A first version had passed its doctored records, but no real run of it had a ver
 - A deletion with no condition was not owed.
 - An item's own positions could have a gap.
 
-**The hang at a node's restart was no bug of the product.** The same load on three shared cores stood at "start node-2" for 224 s. The node had served after 31 s, and the run was waiting for a healthy cluster, which prints nothing for three minutes.
+**The hang at a node's restart was very likely no bug of the product.** Its logs were gone, but the same load on three shared cores stood at "start node-2" for 224 s. The node had served after 31 s, and the run was waiting for a healthy cluster, which prints nothing for three minutes.
 All four nodes were backlogged. The run then failed RECOVERY, and all else held. The deletions and the intruders did not shrink below 100 and 40 a second, and a profile of the run's own process showed mostly TLS handshakes.
-My first guess was the optimising compiler, which had a quarter of the time, but the run stood as long without it. The additions now shrink below `--rate 100`, and the erasures follow the rate. A run that really hangs now gets a verdict after 15 minutes.
+My first guess was the optimising compiler, which had a quarter of the time, but the run stood still without it too. The additions now shrink below `--rate 100`, and the erasures follow the rate. A run that really hangs now gets a verdict after 15 minutes.
 
 **One mistake of the run.** A wave had just taken streams from factor 4 to 1 when their node was retired. Every other node had a left copy, so `stream recover` asked for another node, as the manual says. The run called that LOSS.
 It now starts the successor, if the status agrees that every node has left copies, and the second attempt has no excuse.
