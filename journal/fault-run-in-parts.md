@@ -47,4 +47,15 @@ One light run had three bugs planted at once.
 
 ## What was played
 
-RUNS
+Every run had three cores of a busy machine, four nodes, 100 streams and `--untimed`, and all but the first had `--rate 20` and only the quick compiler. Each was made once.
+
+| seed | secured | episodes | verdict |
+|---|---|---|---|
+| 1 | yes | The first ambush, at `--rate 100` | **Failed** RECOVERY for lack of cores, as above. A second try without the optimising compiler was stopped. |
+| 3 | yes | `kill_registry_leader`, `empty_disk`, `kill_everything` | Passed |
+| 4 | no | `upgrade`, `unmounted_volume`, `flipped_bits`, `old_disk`, `retire_dead_node`, `add_and_drain` | **Failed** LOSS by the run's mistake above, and RECOVERY because three nodes cannot give factor 4. All else held. |
+| 6 | no | `retire_dead_node`, `full_disk`, `backup`, `clock_steps`, `storm`, `long_outage`, `slightly_old_disk`, `replace_disk`, `waiting_streams`, `swap_registry_members`, `kill_quorum`, `cancelled_upgrade`, and all three ambushes | Passed. It met that refusal again. |
+| 7 | no | `wrong_clock_at_boot`, the three that harm a member's disk, `rolling_restart`, `rolling_registry_restart`, both `fault_when`, both `restart_after`, `kill_registry` | Passed |
+| 1 | no | `calm` and `pause_node` with `--parts 2`, smaller still and not extended | Passed |
+
+**Not run: anything timed, at the full rate, on six nodes, or in four parts.** So the 35 minutes are not measured, and it is not known whether eight cores keep the limits on time with the feed added. No recovery in these light runs had to wait its four minutes.
