@@ -14,8 +14,10 @@ But 171 deliveries of ordinary streams were over 30 s late in the same seconds. 
 | 12 tails of a hot stream, to a client that reads slowly | 20, 59 and 24 | 3 to 16, in 12 waits |
 | One such tail, under a limit of 1 MiB a second | 0.5, 1.1 and 7.5 | at most 0.5, in 12 waits |
 
+An outside test of that fix, by a model, then showed that Java tails still silenced the HTTP tails of their token, which got nothing for 91 s. Those, gRPC subscriptions and the feed's HTTP workers now follow the same rule in `QuotaUser`. One that has been passed over may send 64 KiB, or one batch, from a second before the debt is paid.
+
 **What failed.** The first design gave every tail one delivery in each round, between 2 and 3 MiB. Busy tails used their turns to fill that zone, and a socket drains over a megabyte at a time, so a tick often missed it. One wait in twelve was 95 MB.
 
 **Cost.** A slow client's connection can hold 4 MiB more. One that takes nothing holds no more than before, since it never fills a second time. A connection that has room does no more work than one comparison for each frame. That was not timed.
 
-**Test.** `QuietTailTest`. The first case failed without the fix, and the second exceeded its bound.
+**Tests.** `QuotaTest.answersThatAskSeldomGetTheirTurnsBesideATailThatTakesEachByteAtOnce`, and `QuietTailTest`. Of the latter, the first case failed without the fix, and the second exceeded its bound.

@@ -2,6 +2,7 @@ package io.streamlift.gateway.sharing;
 
 import io.streamlift.client.StreamliftClient;
 import io.streamlift.gateway.access.Quota;
+import io.streamlift.gateway.access.QuotaUser;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ public final class TailReader {
 
     private final SharedTails all;
     private final int maxBacklogBytes;
-    private final Quota quota;
+    private final QuotaUser quota;
     private final TailMemory.Holder memory;
     private final AtomicLong backlogBytes = new AtomicLong();
     private final Set<SharedTail> waiting = new LinkedHashSet<>(0);
@@ -59,7 +60,7 @@ public final class TailReader {
         this.all = all;
         this.client = client;
         this.terms = terms;
-        this.quota = quota;
+        this.quota = new QuotaUser(quota);
         this.maxBacklogBytes = maxBacklogBytes;
         memory = all.memory.new Holder(caller, all.heldBytes, this::memoryGranted, evict);
     }

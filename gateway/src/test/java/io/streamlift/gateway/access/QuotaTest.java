@@ -7,6 +7,7 @@ import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -31,6 +32,33 @@ class QuotaTest {
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, 50);
+    }
+
+    @Test
+    void answersThatAskSeldomGetTheirTurnsBesideATailThatTakesEachByteAtOnce() {
+        int perSecond = 100_000;
+        int batchBytes = 128 << 10;
+        Quota quota = token(new TokenLimits(TokenLimits.UNLIMITED, perSecond, 1));
+        List<QuotaUser> users = List.of(new QuotaUser(quota), new QuotaUser(quota), new QuotaUser(quota));
+        int[] turns = new int[users.size()];
+        long sentBytes = 0;
+        for (int elapsed = 0; elapsed < 60_000; elapsed++) {
+            while (quota.pauseNanos() == 0) {
+                quota.sent(batchBytes);
+                sentBytes += batchBytes;
+            }
+            for (int user = 0; elapsed % 500 == 0 && user < users.size(); user++) {
+                if (users.get(user).pauseNanos() == 0) {
+                    users.get(user).sent(batchBytes);
+                    sentBytes += batchBytes;
+                    turns[user]++;
+                }
+            }
+            run(1);
+        }
+
+        assertThat(Arrays.stream(turns).min().orElseThrow()).isGreaterThanOrEqualTo(5);
+        assertThat(sentBytes).isLessThanOrEqualTo(62L * perSecond + batchBytes);
     }
 
     @ParameterizedTest

@@ -8,7 +8,7 @@ import io.streamlift.feed.core.GroupWorker;
 import io.streamlift.feed.core.Room;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.gateway.access.Caller;
-import io.streamlift.gateway.access.Quota;
+import io.streamlift.gateway.access.QuotaUser;
 import io.streamlift.protocol.access.Right;
 import io.streamlift.protocol.budget.Budget;
 import java.util.ArrayDeque;
@@ -39,6 +39,7 @@ final class SseWorker {
     private final Channel channel;
     private final Traffic traffic;
     private final Reply.Worker asked;
+    private final QuotaUser quota;
     private final SseResponse response;
     private final Budget.Share place;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
@@ -55,6 +56,7 @@ final class SseWorker {
 
     SseWorker(SseResponse.Connection connection, Reply.Worker asked) {
         this.asked = asked;
+        quota = new QuotaUser(asked.caller().quota());
         channel = connection.channel();
         traffic = connection.traffic();
         id = traffic.forwarding.newId();
@@ -156,7 +158,6 @@ final class SseWorker {
     }
 
     private void sendWhatTheLimitAllows() {
-        Quota quota = asked.caller().quota();
         while (!unsent.isEmpty()) {
             long pauseNanos = quota.pauseNanos();
             if (pauseNanos > 0) {
