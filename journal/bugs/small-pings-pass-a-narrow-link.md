@@ -13,3 +13,6 @@
 **Cost.** Each loop sends about 2 KB a second more to each peer that it watches. The padding is a new part of a peer's frame, so the fix waits for `cluster finalize`. A cluster whose links all drop large packets now replicates nothing, where it used to hang at each large message.
 
 **What is left.** A link that passes 1,600 bytes and drops only larger jumbo frames is not noticed.
+
+Two ways to notice it were tried with `SlowRequestIssues`. Padding only the pings to a peer that is down to 9,300 bytes costs a healthy cluster nothing, but the test still failed. Padding every large ping so passed it, at six times the cost above.
+That was not kept. A cluster whose paths all drop only the largest jumbo frames serves small events today, and would replicate nothing after the upgrade.
