@@ -8,6 +8,7 @@ from scopes import task_scope
 EPISODES, CARVE_OUTS, STANDALONE, LIGHT = {}, [], set(), set()
 # pacing.md lets a wave take two minutes over a long stream that is being written, unless it has a deadline. The check allows none more than one.
 LONG_GROUPS, LONG_WAVE_SECONDS = ("hot", "big", "xbig", "flood/", "handed/"), 25
+STUCK_SECONDS = 240  # A wave or a cluster that is late is watched for so long, to tell a slow one from one that never gets there.
 MAX_DESCRIBED = 100  # of one group at once. Only the cold streams are more
 
 
@@ -68,7 +69,7 @@ class Operator:
         if status != 200:
             await sleep(1)
             return False
-        url, running_at, began = f"/v1/waves/{wave['id']}", now(), now()
+        url, running_at, began, late = f"/v1/waves/{wave['id']}", now(), now(), False
         if meddle:
             await sleep(self.random.random())
             for order in self.random.choice((["pause", "resume"], ["cancel"])):
@@ -85,10 +86,11 @@ class Operator:
             wave, running_at = reply if status == 200 else wave, asked if reply.get("state") == "running" else running_at
             if wave["state"] == "paused":
                 await c.ask("POST", f"{url}/resume")
-            stuck = now() - max(began, self.calm_since) > 60
-            if stuck:
-                pending = (await c.ask("GET", f"/v1/streams?wave={wave['id']}&limit=2"))[1]
-                self.finding(40, False, f"a wave did not end in 60 s without a fault: {wave} {pending}")
+            calm = now() - max(began, self.calm_since)
+            stuck = calm > STUCK_SECONDS
+            if stuck or (calm > 60 and not late):
+                pending, late = (await c.ask("GET", f"/v1/streams?wave={wave['id']}&limit=2"))[1], True
+                self.finding(40, False, f"a wave {f'is stuck, {STUCK_SECONDS} s after the last fault' if stuck else 'did not end in 60 s without a fault'}: {wave} {pending}")
             if stuck or status == 404 or (upsets != self.upsets and (onto or factor == 5)):
                 await c.ask("POST", f"{url}/cancel", seconds=200)
                 return False
@@ -182,7 +184,8 @@ class Operator:
         if not await self.mend():
             return False
         if not self.finding(31, await c.until(c.healthy, 90, 0.1), f"the cluster is not healthy 90 s after the fault: {summary(await c.status())}"):
-            return False
+            if not self.finding(31, await c.until(c.healthy, STUCK_SECONDS - 90, 0.1), f"the cluster stays unhealthy, {STUCK_SECONDS} s after the fault: {summary(await c.status())}"):
+                return False
         for node in c.nodes:
             self.finding(118, await c.until(lambda: is_ready(node), 30), f"{node} is not ready 30 s after the cluster was healthy")
             if listed := await c.listed(node):

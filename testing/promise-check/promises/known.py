@@ -2,7 +2,7 @@
 
 No loss or wrong answer is ever known. Delete a case when its entry goes.
 """
-import bisect, collections
+import ast, bisect, collections
 from checks import INFINITE, PROMPT, SLACK
 
 Failure = collections.namedtuple("Failure", "promise episode what time entries")
@@ -14,6 +14,7 @@ ISOLATED = "An isolated node ends a whole gRPC BatchAppend"
 COLD_SECONDS, AT_ONCE_SECONDS = 30, 10
 SATURATED_IDLE_SHARE, SATURATED_ANSWER_SECONDS = 0.1, 4
 CUT_OFF_LASTS_SECONDS = 15  # after the heal, until the node has found its peers and the Node.js client has missed its next ping
+BEHIND = {("up", "backlogged"), ("up", "catching_up")}
 
 # The first words of the failures in checks.py.
 LATE_HTTP_ANSWER = "a running node took over"
@@ -51,6 +52,10 @@ class Situation:
     def recent_starts(self, t0, t1):
         return [(who, began) for who, began, served in self.starts if who in self.nodes and began < t1 and t0 < served + COLD_SECONDS]
 
+    def most_started_at_once(self, t0, t1):
+        starts = self.recent_starts(t0, t1)
+        return any(2 * len({who for who, began in starts if 0 <= began - first < AT_ONCE_SECONDS}) > len(self.nodes) for _, first in starts)
+
     def is_saturated(self, t0, t1):
         seconds = self.cores[bisect.bisect_left(self.cores, t0, key=lambda e: e["t1"]):bisect.bisect_left(self.cores, t1, key=lambda e: e["t0"])]
         return bool(seconds) and sum(e["idle"] for e in seconds) < SATURATED_IDLE_SHARE * len(seconds)
@@ -73,13 +78,27 @@ def wait_beside_cold_nodes(failure, situation):
     if not failure.what.startswith(WAIT_BESIDE_A_MAJORITY):
         return False
     t0, t1 = span_of(failure)
-    starts = situation.recent_starts(t0, t1)
-    at_once = max((len({who for who, began in starts if 0 <= began - first < AT_ONCE_SECONDS}) for _, first in starts), default=0)
-    return situation.load_is_new(t0) or 2 * at_once > len(situation.nodes) or (bool(starts) and situation.is_saturated(t0, t1))
+    return situation.load_is_new(t0) or situation.most_started_at_once(t0, t1) or (bool(situation.recent_starts(t0, t1)) and situation.is_saturated(t0, t1))
 
 
 def late_answer_on_saturated_cores(failure, situation):
     return failure.what.startswith(LATE_HTTP_ANSWER) and failure.entries[1]["seconds"] <= SATURATED_ANSWER_SECONDS + SLACK and situation.is_saturated(*span_of(failure))
+
+
+def late_wave_on_saturated_cores(failure, situation):
+    """It names a slow node, or most nodes started within two minutes. If it never ends, that is another failure."""
+    return (failure.what.startswith("a wave did not end in 60 s") and situation.is_saturated(failure.time - 60, failure.time)
+            and ("a node that is slow" in failure.what or situation.most_started_at_once(failure.time - 120 + COLD_SECONDS, failure.time)))
+
+
+def backlogged_on_saturated_cores(failure, situation):
+    """Every server is up, and every stream serves. If the cluster never becomes healthy, that is another failure."""
+    words, _, summary = failure.what.partition(": ")
+    if words != "the cluster is not healthy 90 s after the fault" or "error" in (status := ast.literal_eval(summary)):
+        return False
+    nodes = set(status["nodes"].values())
+    return (situation.is_saturated(failure.time - 90, failure.time) and all(status["registry"].values()) and bool(nodes & BEHIND) and nodes <= {*BEHIND, ("up", "ready")}
+            and not any(status["streams"][kind] for kind in ("waiting", "unknown", "unreachable", "lost")))
 
 
 def isolated_node_ends_calls(failure, situation):
@@ -90,6 +109,8 @@ def isolated_node_ends_calls(failure, situation):
 CASES = [(SLOW_START, late_answer_of_a_cold_node),
          (SLOW_START, wait_beside_cold_nodes),
          (SHORT_OF_CPU, late_answer_on_saturated_cores),
+         (SHORT_OF_CPU, late_wave_on_saturated_cores),
+         (SHORT_OF_CPU, backlogged_on_saturated_cores),
          (ISOLATED, isolated_node_ends_calls)]
 
 

@@ -99,6 +99,16 @@ class KnownCases(unittest.TestCase):
         for issue, harms, healed in ((ISOLATED, ["n2", "n3"], 90), (None, ["n2"], 90), (None, ["n2", "n3"], 88)):
             self.assertEqual({issue}, self.issues(ended, *({"t": "filter", "who": "n1", "harms": each, "t0": time, "t1": time} for each, time in ((harms, 70), ([], healed)))))
 
+    def test_a_late_wave_or_an_unhealthy_cluster_is_known_only_beside_slow_nodes_on_saturated_cores(self):
+        def unhealthy(readiness, waiting=0):
+            streams = {"waiting": waiting, "unknown": 0, "unreachable": 0, "lost": 0}
+            return f"the cluster is not healthy 90 s after the fault: { {'streams': streams, 'nodes': {'n1': ('up', readiness)}, 'registry': {'r1': True}} }"
+        slow = ": they need a node that is slow: n1"
+        for issue, text in ((SHORT_OF_CPU, unhealthy("backlogged")), (None, unhealthy("backlogged", waiting=1)), (None, unhealthy("ready")), (None, unhealthy("unproven")),
+                            (SHORT_OF_CPU, f"a wave did not end in 60 s{slow}"), (None, "a wave did not end in 60 s"), (None, f"a wave is stuck{slow}")):
+            failed = {"t": "finding", "promise": 31, "held": False, "text": text, "t0": 200}
+            self.assertEqual(({issue}, {None}), (self.issues(failed, {"t": "cores", "idle": 0, "t0": 100, "t1": 200}), self.issues(failed)))
+
     def test_a_wrong_answer_is_never_known(self):
         self.assertIn(None, self.issues(self.CALL | {"ev": [[0, 64, 1]]}, start("n1", 99), *self.BUSY))
 

@@ -3,12 +3,12 @@ loaded cluster and plays one episode after another on it. It takes none after on
 import asyncio, gc, json, os, random, resource, subprocess, sys, traceback
 import cluster, deck, limits, load, results, wider
 from cluster import MissedItsMoment, SetUpFailed, now
-from episodes import EPISODES, STANDALONE, Operator
+from episodes import EPISODES, STANDALONE, STUCK_SECONDS, Operator
 from scopes import task_scope
 
-SET_UP_SECONDS, READ_BACK_SECONDS = 300, 600
+SET_UP_SECONDS, READ_BACK_SECONDS = 300, 800
 LONGEST_SECONDS = 600  # or the streams, and with them each wave and the record, would grow all through a run
-LEAST_PATIENCE_SECONDS, PATIENCE_FACTOR = 480, 3  # after which an episode counts as hung
+LEAST_PATIENCE_SECONDS, PATIENCE_FACTOR = 600, 3  # after which an episode counts as hung
 
 
 class Sitting:
@@ -83,7 +83,7 @@ class Sitting:
         c.record(t="episode", name="end", t0=now())
         c.say("reading everything back", loud=True)
         o.waving = clients.sending = False
-        await asyncio.wait(waves, timeout=70 if sound else 0)
+        await asyncio.wait(waves, timeout=STUCK_SECONDS + 10 if sound else 0)
         await asyncio.sleep(14)  # tails and copies must catch up with nothing to prompt them
         clients.tailing = False
         for stream in o.steady if sound else ():
