@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param episodes each is played at least once, however short the duration; ignored when driving another's cluster
  * @param timed whether to check the promises about time, which only a machine with cores to spare can keep
- * @param extended whether to add gRPC, deleting and retention, episodes aimed at them and, if the cluster is secured,
+ * @param extended whether to add gRPC, the feed, erasures, deleting and retention, episodes aimed at them and, if the cluster is secured,
  *     intruders
  */
 public record RunOptions(
@@ -25,6 +25,18 @@ public record RunOptions(
             throw new IllegalArgumentException("a run needs some streams, some requests and some episodes");
         }
         episodes = List.copyOf(episodes);
+    }
+
+    /** The parts share the episodes and the duration. */
+    RunOptions of(Part part) {
+        return new RunOptions(
+                part.seedFrom(seed),
+                duration.dividedBy(part.of()),
+                streams,
+                requestsPerSecond,
+                part.shareOf(episodes, seed),
+                timed,
+                extended);
     }
 
     /** A run that is not extended. */
