@@ -12,7 +12,7 @@ The check played 186 episodes in turn, which took three hours, so it was never r
 | Six equal lanes of five cores, from one queue | About 37 minutes | A quarter of the time goes to episodes that mostly sleep. |
 | Eight lanes of four cores | About 30 minutes, if episodes took no longer | The loaded cluster keeps four cores 97% busy. |
 | A pool that gives each episode the cores that it asks for | About the same as the next | Small episodes would split the cores that a large one waits for, so it needs a scheduler. |
-| **Five lanes of five or six cores, and two of three for light episodes** | ESTIMATE | |
+| **Five lanes of five or six cores, and two of three for light episodes** | 34 to 38 minutes | |
 
 Those times are sums of the episodes' times, and none was measured on 32 cores. Lanes of one core were tried, and are useless. Six servers took 80 s to start on one, so a server costs about 13 s of processor time before it serves.
 
@@ -25,6 +25,8 @@ Half of the judging went to summing the clients' stalls anew for each slow reque
 A list of promises that may break would have hidden the next bug in each. So a case names the failure, and conditions that the record must show: when each node started, which links were filtered, and how idle the lane's cores were in each second. The conditions are those of the entry in the manual. No case covers a loss or a wrong answer.
 
 The weak point is saturation. A loaded lane is often saturated, so a slow failover within 30 s of some node's start passes as known. The report counts such cases, and larger lanes have fewer.
+
+After a kill of all eight servers, on five cores that builds shared, twelve waves took over a minute, and the cluster was unhealthy after 90 s. The check used to cancel such a wave and give such a cluster up, so it could not tell slow from stuck. It now watches both for four minutes, and only slow is known.
 
 A repeat of episodes that could not be set up was considered, and refused, since "a wave did not end" may be the product's fault. Only four set-ups that depend on luck are dealt a second time, such as a false vouch that lost nothing.
 
@@ -42,4 +44,4 @@ A repeat of episodes that could not be set up was considered, and refused, since
 
 ## What was played
 
-PLAYED
+No whole run was made. `seconds.txt` has a tilde at each episode that was not played while the check was changed.

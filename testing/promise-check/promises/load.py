@@ -97,8 +97,10 @@ class Load:
     async def disconnect(self):
         await cancel(self.tasks)
         while self.drivers:
+            driver = self.drivers.pop()
             with contextlib.suppress(ProcessLookupError):
-                self.drivers.pop().kill()
+                driver.kill()
+            await driver.communicate()
 
     async def listen(self, driver):
         self.drivers.append(driver)
