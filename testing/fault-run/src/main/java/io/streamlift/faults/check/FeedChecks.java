@@ -129,7 +129,9 @@ final class FeedChecks {
         if (!wasCaused(item)) {
             findings.add(Promise.P10, "a group was told " + item.news() + ", which nobody had caused", item);
         }
-        reached = item.news() == News.RECOVERED ? Math.min(reached, item.next()) : Math.max(reached, item.next());
+        reached = item.news() == News.RECOVERED
+                ? Math.max(truncatedBelow, Math.min(reached, item.next()))
+                : Math.max(reached, item.next());
         if (item.tellsOfDeletion()) {
             truncatedBelow = Math.max(truncatedBelow, item.next());
         }

@@ -18,6 +18,8 @@ import java.util.function.Predicate;
  * excused from making sense: {@link #until} gives the one that was cut off, and {@link #after} the one that went on.
  */
 record History(List<Entry> entries) {
+    private static final long HEARD_MICROS = 1_000_000;
+
     <T extends Entry> List<T> all(Class<T> kind) {
         return entries.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
@@ -31,6 +33,20 @@ record History(List<Entry> entries) {
 
     History untilAnyFork() {
         return forks().stream().findFirst().map(this::until).orElse(this);
+    }
+
+    /** The load hears that a stream has been shortened only when the command ends, and may name a position that it no longer has. */
+    History withoutErasuresBeyondAFork() {
+        List<Recovery> forks = forks();
+        return new History(entries.stream()
+                .filter(entry -> !(entry instanceof Entry.Erase call
+                        && call.outcome() != Outcome.OK
+                        && call.outcome() != Outcome.UNKNOWN
+                        && forks.stream()
+                                .anyMatch(fork -> call.target() >= fork.length()
+                                        && call.end() > fork.start()
+                                        && call.start() < fork.end() + HEARD_MICROS)))
+                .toList());
     }
 
     /** An erasure takes a position like any append. It is given a number that no event has. */

@@ -41,7 +41,7 @@ final class StreamCheck {
 
     StreamCheck(String stream, History history, RunFacts run) {
         this.run = run;
-        this.history = history;
+        this.history = history.withoutErasuresBeyondAFork();
         this.findings = new Findings(stream, new LinkedHashSet<>());
         this.quorum = history.all(Ending.class).stream()
                 .findFirst()

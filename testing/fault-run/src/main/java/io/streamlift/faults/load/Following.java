@@ -10,6 +10,7 @@ import io.streamlift.feed.FeedGroup;
 import io.streamlift.feed.FeedWorker;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.protocol.client.ErrorCode;
+import io.streamlift.protocol.registry.StreamCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,11 +97,13 @@ final class Following implements AutoCloseable {
     void catchUp(List<Stream> streams) throws InterruptedException {
         requireAWorker();
         List<Stream> owed = new ArrayList<>(streams);
+        // A stream's own flag may be left over from before its recovery.
+        Set<String> lost = Survey.namesOf(operator.streamsThatAre(StreamCondition.LOST));
         Operator.eventually(() -> {
             owed.removeIf(stream -> !stream.name().startsWith(prefix)
-                    || stream.isLost()
+                    || lost.contains(stream.name())
                     || told.ends.getOrDefault(stream.name(), 0L)
-                            >= (stream.isOver() ? Long.MAX_VALUE : stream.length()));
+                            >= (stream.isDeleted() ? Long.MAX_VALUE : stream.length()));
             return owed.isEmpty();
         });
         dropEndedWorkers();

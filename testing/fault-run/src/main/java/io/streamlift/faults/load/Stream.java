@@ -27,6 +27,10 @@ public final class Stream {
         return lost;
     }
 
+    boolean isDeleted() {
+        return deleted;
+    }
+
     /** Whether it is lost, or deleted for good. */
     boolean isOver() {
         return lost || deleted;

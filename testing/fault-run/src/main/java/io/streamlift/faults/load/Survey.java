@@ -204,7 +204,7 @@ public final class Survey implements AutoCloseable {
         return streams.subList(0, Math.min(size, streams.size()));
     }
 
-    private static Set<String> namesOf(List<StreamEntry> entries) {
+    static Set<String> namesOf(List<StreamEntry> entries) {
         return entries.stream().map(entry -> entry.stream().toString()).collect(Collectors.toSet());
     }
 

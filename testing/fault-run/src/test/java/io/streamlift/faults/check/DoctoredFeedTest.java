@@ -101,6 +101,20 @@ class DoctoredFeedTest {
     }
 
     @Test
+    void onlyAPositionThatAForkHasTakenMayBeRefusedAnErasure() {
+        assertThat(erasingAfterAFork(1)).isEmpty();
+        assertThat(erasingAfterAFork(0))
+                .containsExactly("REFUSAL a valid request got an answer that no document allows");
+    }
+
+    private List<String> erasingAfterAFork(long target) {
+        Story story = recovered(new Story(dir, "run/" + Entry.ERASING + "1"), false, 1);
+        story.add(
+                new Entry.Erase(story.stream, "java", story.tick(), story.tick(), target, Outcome.UNEXPECTED, ANY, ""));
+        return story.endsWith(0).violations();
+    }
+
+    @Test
     void anItemHasNoGapInside() {
         Story story = following(Story.STREAM);
         story.add(new Entry.Fed(story.stream, 1, story.tick(), News.EVENTS, 3, 6, Story.run(3, 2, 3, 99)));
