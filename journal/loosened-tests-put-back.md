@@ -1,6 +1,6 @@
 # The tests that had been loosened
 
-A model that wrote none of these tests read each beside its earlier form. Where it has put something back, that form passes on the present product, and none showed a bug. No seed or limit was changed.
+A model that wrote none of these tests read each beside its earlier form. Where it has put something back, that part passes on the present product, and none showed a bug. No seed or limit was changed.
 
 ## Loosened since 0.4.0
 
@@ -35,7 +35,7 @@ The pacer divides by what each kind has left, so the two end nearly together: af
 | The mirror's storm, `MirrorClustersTest`, `RegistryWindowTest` | They had been restored already. The storm erases under age limits, the clusters must be equal as soon as the lags say so, and a refusal halves the batch. |
 | `WavePaceTest` | Its 1.3 had been restored already. It applies to the pace of a wave of 108 s, which was one of 112 s. |
 | `KilledRestoreTest` | The Java client must give the node's reason again. It has none if its deadline catches an attempt on its way, so the test asks until it does, and no attempt may be stored. |
-| `TokenLimitsTest` | "Unknown" is accepted only once the deadline has come. No client can rule that out, since the last append that fits is sent just before it. Each such append must be stored. |
+| `TokenLimitsTest` | "Unknown" is accepted only once the deadline has come. No client can rule that out, since the last append that fits is sent just before it. Each such append must be stored, as before. **That older assertion failed in the one run of this case**, on three crowded cores: five appends ended "unknown" at the deadline, and were not stored. Probably their refusals came too late, which breaks no promise, but that was not shown. The assertion stays. |
 | `RegistryLoss` | **Not put back.** The power cut that it leaves out makes a copy newer than its disk, which a rebuild refuses and `RebuildCommandsTest` covers. A node that awaits no copy still loses power. |
 | The feed's model | **Not put back.** Two rules each stop a stale confirmation, so no run can fail for the lack of one alone. |
 | The fault run's BACKUP | The masked bit is shown to no reader, and a restore sets it by design. The episode has now been played again, and passed. |
@@ -50,3 +50,7 @@ All three had stopped setting themselves up because the product had changed. Men
 | A failed flush is trusted after a restart | New segments are filled with a marker, so the thin disk had no holes, and the flush succeeded. | It frees the blocks that hold only the marker, and restores them after the failure. The flush fails, the retry is acknowledged, and the event survives the power cut. A read just after the start may be refused, and is repeated. |
 | One unreadable sector stops the node | A node first reads from the page cache with `preadv2`, straight from libc, and so passed by the library that fakes the sector. | That call finds nothing cached. The node mends the range and goes on. |
 | A move beside a full member never ends | Repair replaces a full member as soon as it lags, before the drain could begin. | The spare nodes stand still until the drain has been ordered. The stream leaves both nodes. |
+
+## Tests that had failed on crowded cores
+
+`OperatorReportsTest`, `SmallHeapTest`, `BadInputTest`, `SavedCopiesTest`, `MirrorClustersTest`, `KurrentTest`, `WholeRestartTest`, `StormTest` and `TokenLeaseTest` were **not repeated starved**, for lack of cores. The mirror's storm has still run only its twelve seeds.
