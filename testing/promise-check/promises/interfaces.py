@@ -3,7 +3,7 @@ import base64, glob, os, re, shutil
 from asyncio import gather, sleep
 from busy import recorded_aside
 from cluster import SetUpFailed, launcher, run
-from episodes import episode
+from episodes import episode, heavy_standalone, standalone
 from load import path
 
 
@@ -14,7 +14,7 @@ async def input_is_not_altered(o):
     for body in (b'{"expected_position":null,"events":[{"data":1}]}', b'{"expected_position":-1,"events":[{"data":1}]}', b'{"expected_position":1.5,"events":[{"data":1}]}',
                  b'{"expected_position":0,"expected_position":1,"events":[{"data":1}]}', b'{"events":[{"data":1,"data":2}]}', b'{"events":[{"data":1,"x":2}]}', b'{"events":[{"data":1}]}{}'):
         o.finding(56, (got := (await node.http("POST", events, body))[0]) == 400, f"{body} got {got}, not 400")
-    o.finding(56, (got := (await node.http("DELETE", path(stream), headers={"If-Match": "1"}))[0]) == 400, f"a deletion with If-Match got {got}")
+    o.finding((56, 222), (got := (await node.http("DELETE", path(stream), headers={"If-Match": "1"}))[0]) == 400, f"a deletion with If-Match got {got}")
     o.finding(5, (await c.command("append", stream, "x", "--expect", -1))[0] != 0, "--expect -1 was taken for no condition")
     await c.ask("POST", events, b'{"events":[{"data":[1.50,1e400,-0,12345678901234567890123]}]}')
     o.finding(56, "[1.50,1e400,-0,12345678901234567890123]" in (await node.http("GET", events, as_text=True))[1], "numbers did not keep their spelling")
@@ -70,11 +70,10 @@ async def kurrent_statuses(o):
     o.finding(53, await o.get(stream) == "deleted", "a stream with a tombstone is not 'deleted' over HTTP")
 
 
-@episode
-async def strange_cluster(o):
-    main = o.c
-    async with o.aside(nodes=1) as o:
-        c, [node], [member] = o.c, o.c.nodes, o.c.members
+@standalone
+async def strange_cluster(first):
+    async with first.aside() as stranger, stranger.aside(nodes=1) as o:
+        main, c, [node], [member] = stranger.c, o.c, o.c.nodes, o.c.members
         await o.post("s", "base")
 
         def second(kind, directory, registry, seconds=20):
@@ -97,7 +96,7 @@ async def strange_cluster(o):
         o.finding(61, not await member.serving(8), "a registry was made without --create")
 
 
-@episode
+@heavy_standalone
 async def readme(o):
     """Its commands run as they are written, but for the directory. The client has been installed beforehand, while there was a network."""
     tour = re.search(r"\n## In five minutes\n(.*?)\n## ", open("README.md").read(), re.S)[1]
@@ -125,7 +124,7 @@ async def readme(o):
     o.finding(62, not other, f"not written in Java: {other[:3]}")
 
 
-@episode
+@standalone
 async def changes_that_race_or_lack_the_registry(first):
     async with recorded_aside(first) as o:
         c, load, [member] = o.c, o.load, o.c.members
