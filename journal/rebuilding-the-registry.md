@@ -54,7 +54,7 @@ A third run of 1,388 seeds had two more. A witness that held events lost its dis
 
 ## What stays open
 
-- A copy of a disk that only the lost registry knew to be old cannot be told from the latest. The manual says so. "Exit otherwise when unproven" was considered again, and nothing short of never exiting with 0 would do. Take two of a stream's three directories from a snapshot, while the third node was cut off. All three then have the very bytes that they would have after a power cut at the moment of the snapshot, for which 0 is right. One old directory among current ones costs nothing even if it goes unnoticed, since a salvage takes the best log, and after a rebuild each node compares its replicas with its peers before it votes. One run on real processes bore that out: 30 streams at factor 3, one node far behind, and one given a copy from just before a crash. Both commands exited with 0 and lost nothing, and those two nodes took no append until the third had started.
+- A copy of a disk that only the lost registry knew to be old cannot be told from the latest. The manual says so, and so do `registry rebuild` and `backup salvage` when they end. "Exit otherwise when unproven" was considered again, and nothing short of never exiting with 0 would do. Take two of a stream's three directories from a snapshot, while the third node was cut off. All three then have the very bytes that they would have after a power cut at the moment of the snapshot, for which 0 is right. One old directory among current ones costs nothing even if it goes unnoticed, since a salvage takes the best log, and after a rebuild each node compares its replicas with its peers before it votes. One run on real processes bore that out: 30 streams at factor 3, one node far behind, and one given a copy from just before a crash. Both commands exited with 0 and lost nothing, and those two nodes took no append until the third had started.
 - A backup's directory belongs to one cluster id, so the first backup after a rebuild is a full one. Accepting the former id would be wrong after a rebuild that left a node out, since a stream may then begin again.
 
 ## Speed

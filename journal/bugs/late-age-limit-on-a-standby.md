@@ -16,7 +16,7 @@
 
 **Wrong guess.** The first attempt still failed the test. The spare listed the note, but then surveyed the leader, which had not heard of that epoch, and so found nothing to do. A check now names the epoch that the sweep has listed.
 
-**Cost.** A shorter age limit takes three epochs on the standby instead of one, so a rollout of one takes longer to arrive. It needs cluster version 5.
+**Cost.** A shorter age limit takes three epochs on the standby instead of one, so a rollout of one takes longer to arrive. While the stream is being moved on the standby, the note waits for that, and so do its events. It needs cluster version 5.
 
 **What stays.** A record has room for one note. A stream that has the note of a loss keeps that, and its limit is shortened as before.
 

@@ -102,7 +102,9 @@ public final class Mirrors {
                     timeout.toMillis(),
                     acceptsIncomplete,
                     new SecureRandom(),
-                    System::currentTimeMillis);
+                    System::currentTimeMillis,
+                    (millis, task) -> CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS)
+                            .execute(() -> ClientHooks.onCore(standby, _ -> task.run())));
             MirrorReport last = await(standby, _ -> promotion.begin());
             if (last.phase() == MirrorReport.Phase.PROMOTED) {
                 return last;

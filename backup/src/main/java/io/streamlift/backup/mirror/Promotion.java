@@ -1,5 +1,6 @@
 package io.streamlift.backup.mirror;
 
+import io.streamlift.feed.core.Driver;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * repeated after any step.
  *
  * <pre>
- *   report PROMOTING -> mark the prefix as restored -> open the mark -> open each stream at its end -> report PROMOTED
+ *   report PROMOTING -> mark the prefix and the groups as restored -> open the mark -> open each stream at its end -> report PROMOTED
  * </pre>
  *
  * <p>Once the mark is open, the registry creates no stream for a mirror. So the listing after that has every stream that one could change.
@@ -52,6 +53,7 @@ public final class Promotion {
 
     private final Cluster standby;
     private final Reports reports;
+    private final GroupsAhead groups;
     private final boolean acceptsIncomplete;
 
     /** The quorums on which a stream has failed. */
@@ -63,16 +65,18 @@ public final class Promotion {
             long timeoutMillis,
             boolean acceptsIncomplete,
             RandomGenerator random,
-            LongSupplier timeOfDay) {
+            LongSupplier timeOfDay, Driver.Timer timer) {
         this.acceptsIncomplete = acceptsIncomplete;
         this.standby = Cluster.standby(standby).waiting(timeoutMillis);
         reports = new Reports(this.standby, random, timeOfDay);
+        groups = new GroupsAhead(this.standby, reports, timer);
     }
 
     /** Tells the mirror to stop, and gives what it last knew. Only the cluster's admin is told the lineage, and may go on. */
     public CompletableFuture<MirrorReport> begin() {
         return reports.last()
                 .thenCompose(_ -> standby.ask(new AdminRequest.GetLineage(), RegistryReply.Lineage.class))
+                .thenCompose(_ -> groups.awaitMirror())
                 .thenCompose(_ -> reach(Phase.PROMOTING));
     }
 
@@ -81,6 +85,7 @@ public final class Promotion {
         // The source may have had streams that the standby lacks. A recovery of the mark may have opened it without
         // this.
         return standby.ask(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class)
+                .thenCompose(_ -> groups.tell(listener))
                 .thenCompose(_ -> openMark())
                 .thenCompose(_ -> new Walk(STREAMS_AT_ONCE, null, after -> pageAfter(after, listener)).run());
     }

@@ -30,7 +30,10 @@ public sealed interface FeedItem {
      */
     record Recovered(String stream, int recoveryEpoch, long cut) implements OfStream {}
 
-    /** The group was further behind than the feed keeps, and has missed news of any stream of this partition. */
+    /**
+     * The group was further behind than the feed keeps, and has missed news of any stream of this partition. After a promotion, it may
+     * instead have been given news that the streams now lack.
+     */
     record FellBehind(int partition) implements FeedItem {}
 
     /**

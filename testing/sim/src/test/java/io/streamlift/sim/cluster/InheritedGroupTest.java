@@ -12,11 +12,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** After a promotion, a group of the source is told that it fell behind if the standby's feed has dropped news that it had yet to handle. */
+/** After a promotion, a group of the source is told that it fell behind if the standby's feed has dropped news that it had yet to handle, or if the standby may lack what it had handled. */
 class InheritedGroupTest {
     private final TwoClusters clusters = new TwoClusters(1, ofHours(1));
     private final SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofMinutes(1)));
     private final SimStream stream = clusters.source.stream("s");
+    private final MirrorProcess mirror = clusters.newProcess();
     private final List<FeedItem> items = new ArrayList<>();
 
     @BeforeEach
@@ -24,7 +25,7 @@ class InheritedGroupTest {
         feed.onHandled(items::add);
         clusters.standby.runUntil(feed::isActive);
         feed.addCollector();
-        var _ = clusters.newProcess().mirror("");
+        var _ = mirror.mirror("");
         clusters.awaitCaughtUp();
         clusters.feed.addWorker();
         clusters.source.runUntil(clusters.feed::hasGroup);
@@ -65,6 +66,18 @@ class InheritedGroupTest {
         clusters.world.runFor(ofSeconds(20));
 
         assertThat(items).containsExactly(new FeedItem.FellBehind(0));
+    }
+
+    @Test
+    void aGroupThatMayBeAheadOfTheStandbyIsTold() {
+        mirror.kill();
+        stream.appendAndAwaitAck("handled, and lost with the source");
+        clusters.world.runFor(ofSeconds(2));
+
+        promoteAndJoin();
+        clusters.world.runFor(ofSeconds(10));
+
+        assertThat(items).containsOnlyOnce(new FeedItem.FellBehind(0));
     }
 
     private void leaveAnEventUnhandled() {
