@@ -3,7 +3,7 @@ import shutil
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import now
-from episodes import EPISODES, episode
+from episodes import EPISODES, episode, heavy_standalone
 from load import outcome, path, seen
 
 
@@ -28,7 +28,7 @@ async def loads_through_a_power_cut(o, promise, *command):
     for node in o.c.nodes:
         node.lose_unflushed_writes(o.random)
     await o.restart(*o.c.nodes)
-    await o.c.until(o.c.healthy, 60)
+    await o.until_ready()
     for _ in range(2):
         code, lines = await o.c.command(*command, "--unpaced")
         o.finding(promise, code == 0, f"{command} was interrupted, and then exited with {code}: {lines[-3:]}")
@@ -83,7 +83,7 @@ async def export_and_import(o):
                 await read_as_saved(new.c, o.c, stream, (95,), began, ended)
 
 
-@episode
+@heavy_standalone
 async def salvage_after_a_power_cut(first):
     """Everything loses power under load and in the midst of waves, and the registry never comes back."""
     async with busy_aside(first) as o:
