@@ -48,12 +48,16 @@ final class GroupsAhead {
         if (losesNothing) {
             return completedFuture(true);
         }
-        return new Walk(NOTES_AT_ONCE, null, after -> standby.list(NOTES_PREFIX, after)
-                        .thenApply(page -> new Walk.Page(
-                                page.streams().stream()
-                                        .<Supplier<CompletableFuture<?>>>map(note -> () -> markOrName(note, listener))
-                                        .toList(),
-                                page.resumeAfter())))
+        return new Walk(
+                        NOTES_AT_ONCE,
+                        null,
+                        after -> standby.list(NOTES_PREFIX, after)
+                                .thenApply(page -> new Walk.Page(
+                                        page.streams().stream()
+                                                .<Supplier<CompletableFuture<?>>>map(
+                                                        note -> () -> markOrName(note, listener))
+                                                .toList(),
+                                        page.resumeAfter())))
                 .run();
     }
 
@@ -85,7 +89,9 @@ final class GroupsAhead {
                 .thenCompose(record -> standby.survey(stream, record.epoch()))
                 .handle((state, failure) -> {
                     if (failure != null) {
-                        listener.failed(stream, String.valueOf(MirrorException.causeOf(failure).getMessage()));
+                        listener.failed(
+                                stream,
+                                String.valueOf(MirrorException.causeOf(failure).getMessage()));
                     } else if (state.record().recovery().epoch() == 0) {
                         listener.failed(stream, "its record has changed meanwhile");
                     }

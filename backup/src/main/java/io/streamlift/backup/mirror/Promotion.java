@@ -1,11 +1,11 @@
 package io.streamlift.backup.mirror;
 
-import io.streamlift.feed.core.Driver;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.streamlift.backup.Listing;
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.feed.core.Driver;
 import io.streamlift.protocol.cluster.ClusterView;
 import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.cluster.NodeList;
@@ -65,7 +65,8 @@ public final class Promotion {
             long timeoutMillis,
             boolean acceptsIncomplete,
             RandomGenerator random,
-            LongSupplier timeOfDay, Driver.Timer timer) {
+            LongSupplier timeOfDay,
+            Driver.Timer timer) {
         this.acceptsIncomplete = acceptsIncomplete;
         this.standby = Cluster.standby(standby).waiting(timeoutMillis);
         reports = new Reports(this.standby, random, timeOfDay);

@@ -85,7 +85,9 @@ final class SalvageCommand implements Callable<Integer> {
                             .flatMap(directory -> Revocations.in(directory, output).stream())
                             .toList()));
             writer.finish(begunMillis, true, gaps);
-            report.progress().note("This trusts that each directory is its node's latest. An old copy shows only if another node knows better.");
+            report.progress()
+                    .note(
+                            "This trusts that each directory is its node's latest. An old copy shows only if another node knows better.");
             return report.finish("Salvaged");
         } finally {
             opened.forEach(OldDirectory::close);

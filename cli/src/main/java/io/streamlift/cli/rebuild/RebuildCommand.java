@@ -176,7 +176,8 @@ public final class RebuildCommand implements Callable<Integer> {
                     + " streams await a reset of their subscribers. If you had confirmed that already, run"
                     + " `streamlift stream confirm-reset --all` again before the applications start.");
         }
-        notes.add("It trusts that each directory is its node's latest. An old copy shows only if another node or the export knows better.");
+        notes.add(
+                "It trusts that each directory is its node's latest. An old copy shows only if another node or the export knows better.");
         notes.add("Waves, drains and rollouts of defaults must be started again.");
         String summary = String.format(
                 Locale.ROOT,

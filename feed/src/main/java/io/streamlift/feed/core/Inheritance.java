@@ -39,14 +39,17 @@ public record Inheritance(long feed, List<Long> handledBelow) {
         return GroupRecord.streamOf(FeedSetting.NEVER, group);
     }
 
-    /** Null if there is none to act on. One that cannot be read names no feed. */
+    /** Null if there is none to act on. One that cannot be read names no feed, and nor does one that a promotion has marked as restored. */
     static @Nullable Inheritance of(StreamEnd seen) {
         Event last = seen.last();
         if (last == null) {
             return seen.position() == 1 || seen.isRecovered() ? new Inheritance(0) : null;
         }
+        if (!isOpen(last)) {
+            return null;
+        }
         try {
-            return isOpen(last) ? read(new WireReader(last.data())) : null;
+            return seen.isRestored() || seen.isRecovered() ? new Inheritance(0) : read(new WireReader(last.data()));
         } catch (MalformedException e) {
             return new Inheritance(0);
         }

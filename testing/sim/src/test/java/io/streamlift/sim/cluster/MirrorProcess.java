@@ -63,7 +63,8 @@ final class MirrorProcess {
                 TIMEOUT_MILLIS,
                 acceptsIncomplete,
                 new SplittableRandom(dice.anyLong()),
-                clusters::wallMillis, driver.timer());
+                clusters::wallMillis,
+                driver.timer());
         List<StreamName> failed = new ArrayList<>();
         var listener = new Promotion.Listener() {
             @Override
