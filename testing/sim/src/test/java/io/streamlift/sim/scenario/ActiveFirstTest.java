@@ -38,6 +38,8 @@ class ActiveFirstTest {
         assertThat(countBegun(quiet)).isLessThan(quiet.size() / 2);
         cluster.runUntil(() -> countMoved(quiet) >= quiet.size() / 2);
         assertThat(countMoved(idle)).isBetween(IDLE / 5L, IDLE / 2L);
+        cluster.runUntil(() -> countMoved(quiet) >= quiet.size() * 3L / 4);
+        assertThat(countMoved(idle)).as("the active streams stay ahead").isLessThan(IDLE * 2L / 3);
 
         cluster.registry().administer(new AdminRequest.SetWaveCap(wave, 0));
         cluster.runUntil(() -> cluster.wave(wave).hasEnded());
