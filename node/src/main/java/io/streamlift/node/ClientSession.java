@@ -177,7 +177,7 @@ public final class ClientSession {
     private static Response answer(Request.AllowExpiry allow, ShardContext context) {
         long readingMillis = context.clock.judged();
         if (allow.boot() == context.membership.boot()) {
-            context.clock.standbyExpiry().allow(Math.min(allow.readingMillis(), readingMillis));
+            context.clock.standbyExpiry().allow(Math.min(allow.readingMillis(), readingMillis), allow.outages());
         }
         return new Response.AgeReading(allow.id(), context.membership.boot(), readingMillis);
     }

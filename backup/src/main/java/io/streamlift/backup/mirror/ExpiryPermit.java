@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
+import io.streamlift.protocol.mirror.SourceOutages;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -17,22 +18,34 @@ final class ExpiryPermit {
     private final Cluster standby;
     private final Map<Integer, Response.AgeReading> readings = new TreeMap<>();
 
+    /** All up to the readings, since the source's clock is read after them. */
+    private SourceOutages outages = SourceOutages.NONE;
+
     private ExpiryPermit(Cluster standby) {
         this.standby = standby;
     }
 
     /** It never fails. Below the fifth cluster version it is empty, and the standby goes by its own clocks. */
-    static CompletableFuture<ExpiryPermit> prepare(MirrorContext context) {
+    static CompletableFuture<ExpiryPermit> prepare(MirrorContext context, SourceClock sourceClock) {
         ExpiryPermit permit = new ExpiryPermit(context.standby());
         if (!context.watch().hasFifthVersion()) {
             return completedFuture(permit);
         }
+        long askedMillis = context.nowMillis();
         return context.standby()
                 .view()
                 .thenCompose(view -> all(view.nodes().stream()
                         .filter(node -> view.isUp(node.id()))
                         .map(node -> permit.askForReading(node.id()))))
-                .handle((_, _) -> permit);
+                .handle((_, _) -> permit)
+                .thenCompose(_ -> sourceClock.read())
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        permit.readings.clear();
+                    }
+                    permit.outages = sourceClock.at(askedMillis).outages();
+                    return permit;
+                });
     }
 
     CompletableFuture<Void> grant() {
@@ -40,15 +53,16 @@ final class ExpiryPermit {
                 .map(each -> standby.askNode(
                         each.getKey(),
                         id -> new Request.AllowExpiry(
-                                id, each.getValue().boot(), each.getValue().readingMillis()))));
+                                id, each.getValue().boot(), each.getValue().readingMillis(), outages))));
     }
 
     private CompletableFuture<?> askForReading(int node) {
-        return standby.askNode(node, id -> new Request.AllowExpiry(id, 0, 0)).thenAccept(answer -> {
-            if (answer instanceof Response.AgeReading reading) {
-                readings.put(node, reading);
-            }
-        });
+        return standby.askNode(node, id -> new Request.AllowExpiry(id, 0, 0, SourceOutages.NONE))
+                .thenAccept(answer -> {
+                    if (answer instanceof Response.AgeReading reading) {
+                        readings.put(node, reading);
+                    }
+                });
     }
 
     private static CompletableFuture<Void> all(Stream<? extends CompletableFuture<?>> calls) {

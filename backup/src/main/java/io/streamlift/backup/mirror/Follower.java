@@ -36,6 +36,7 @@ final class Follower implements NoticeHandler {
     private final SourceNodes nodes;
     private final LagProbes probes;
     private final Lags lags;
+    private final SourceClock sourceClock;
     private final GroupNotes groupNotes;
     private final GroupProgress groupProgress;
     private final GroupWorker worker;
@@ -73,6 +74,7 @@ final class Follower implements NoticeHandler {
         nodes = new SourceNodes(context);
         probes = new LagProbes(context, nodes);
         lags = new Lags(context, streams, settings, first, reportedMillis);
+        sourceClock = new SourceClock(context, first.group(), first.evidence().sourceTime(), reportedMillis);
         groupProgress = new GroupProgress(context, probes);
         groupNotes = new GroupNotes(context, first.group(), groupProgress);
         owesCopy = first.phase() == Phase.COPYING;
@@ -122,7 +124,13 @@ final class Follower implements NoticeHandler {
                 lags.lagMillis(),
                 lags.sweepLagMillis(),
                 lags.problems(),
-                new MirrorReport.Evidence(clockMillis, vouches, nodes.canTell(), nodes.holdUp(), lags.faults()));
+                new MirrorReport.Evidence(
+                        clockMillis,
+                        vouches,
+                        nodes.canTell(),
+                        nodes.holdUp(),
+                        lags.faults(),
+                        sourceClock.at(context.nowMillis())));
     }
 
     /** Gives what is to be run once a report from this moment has been stored. */
@@ -209,7 +217,7 @@ final class Follower implements NoticeHandler {
         boolean seesAll = !copies || copiedThrough == null;
         Pass begun = copies ? Pass.copy(context, streams, copiedThrough) : Pass.sweep(context, streams, doubtedAfter);
         pass = begun;
-        var _ = begun.run()
+        var _ = begun.run(sourceClock)
                 .thenAccept(isWhole -> {
                     if (isWhole) {
                         sweepDueMillis = context.nowMillis() + (copies ? 0 : begun.pauseMillis());

@@ -172,7 +172,7 @@ public final class Mirror {
                 last.lagMillis() + nowMillis - readMillis,
                 last.sweptMillis() + nowMillis - readMillis,
                 last.problems(),
-                last.evidence().at(clockMillis));
+                last.evidence().at(clockMillis, nowMillis - readMillis));
         return write(first).thenApply(isStored -> {
             if (isStored && !stopped) {
                 follower = new Follower(context, first, nowMillis, settings, this::fail);

@@ -73,11 +73,11 @@ final class Pass {
     }
 
     /** Ends with true once each stream has been checked or is among the problems. It waits out every failure that can pass. */
-    CompletableFuture<Boolean> run() {
+    CompletableFuture<Boolean> run(SourceClock sourceClock) {
         if (isCopy) {
             return walk.run();
         }
-        return ExpiryPermit.prepare(context)
+        return ExpiryPermit.prepare(context, sourceClock)
                 .thenCompose(permit -> walk.run()
                         .thenCompose(isWhole -> isWhole && !leavesShorterAge ? permit.grant() : completedFuture(null)))
                 .thenApply(_ -> !stopped);

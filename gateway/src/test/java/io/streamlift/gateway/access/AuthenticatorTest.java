@@ -9,6 +9,7 @@ import io.streamlift.protocol.client.LastEvent;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.mirror.SourceOutages;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.EventBlock;
 import io.streamlift.protocol.stream.StreamName;
@@ -74,7 +75,7 @@ class AuthenticatorTest {
     @Test
     void aReaderOfTheFeedMayAskForItsLagButOnlyTheClustersAdminMayAllowExpiry() {
         Request lag = new Request.AskFeedLag(1, new FeedSetting(7, 2), true);
-        List<Request> asked = List.of(lag, new Request.AllowExpiry(2, 1, 5));
+        List<Request> asked = List.of(lag, new Request.AllowExpiry(2, 1, 5, SourceOutages.NONE));
         Caller tenant = new Caller("tenant", List.of(new Grant(Right.ADMIN, "a/")));
         Caller reader = new Caller("reader", List.of(new Grant(Right.READ, "$feed/")));
 

@@ -242,7 +242,9 @@ final class Expiry {
     /** P12: the source may have lifted the limit of a standby's stream, so that expires only as far as its mirror has allowed. */
     private long allowed(long readingMillis) {
         return replica.record().recovery().isStandby() && shard.membership.hasFifthVersion()
-                ? shard.clock.standbyExpiry().allowedAt(readingMillis)
+                ? shard.clock
+                        .standbyExpiry()
+                        .allowedAt(readingMillis, replica.record().retention().maxAgeMillis())
                 : readingMillis;
     }
 

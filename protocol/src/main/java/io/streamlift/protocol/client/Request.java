@@ -4,6 +4,7 @@ import io.streamlift.protocol.Limits;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.mirror.SourceOutages;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.stream.Erasure;
 import io.streamlift.protocol.stream.EventBlock;
@@ -377,8 +378,9 @@ public sealed interface Request {
      * It needs the fifth cluster version.
      *
      * @param boot with {@code readingMillis}, as in that answer; or 0 only to ask
+     * @param outages as seen from that reading
      */
-    record AllowExpiry(long id, int boot, long readingMillis) implements Request {}
+    record AllowExpiry(long id, int boot, long readingMillis, SourceOutages outages) implements Request {}
 
     /**
      * An HTTP request about a set of tails or a worker of this very node, which a balancer has sent to another. It is judged by its own

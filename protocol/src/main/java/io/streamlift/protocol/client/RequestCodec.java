@@ -5,6 +5,7 @@ import io.streamlift.protocol.client.Request.Retain.Intent;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.mirror.SourceOutages;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.RegistryCodec;
 import io.streamlift.protocol.registry.RequestLimits;
@@ -188,6 +189,7 @@ final class RequestCodec {
             writeHead(ALLOW_EXPIRY, allow, out);
             out.varint(allow.boot());
             out.fixed64(allow.readingMillis());
+            allow.outages().write(out);
         } else if (request instanceof Request.Credit credit) {
             writeHead(CREDIT, credit, out);
             out.varint(credit.bytes());
@@ -256,7 +258,7 @@ final class RequestCodec {
             case FORWARD -> new Request.Forward(id, in.string(), in.string(), in.string(), in.bytes());
             case COLLECT -> new Request.Collect(id, in.varlong(), in.list(Notice.Confirmation::read));
             case ASK_FEED_LAG -> new Request.AskFeedLag(id, FeedSetting.read(in), in.bool());
-            case ALLOW_EXPIRY -> new Request.AllowExpiry(id, in.varint(), in.fixed64());
+            case ALLOW_EXPIRY -> new Request.AllowExpiry(id, in.varint(), in.fixed64(), SourceOutages.read(in));
             case PING -> new Request.Ping(id);
             case DEADLINE -> new Request.Deadline(in.varlong());
             case FETCH_VIEW_SINCE -> new Request.FetchView(id, in.varlong());

@@ -81,11 +81,23 @@ public record MirrorReport(
      * @param holdUp which nodes of the source keep the lag from falling, or empty
      * @param faults what would go wrong with a promotion, besides the problems of streams
      */
-    public record Evidence(long clockMillis, long vouches, boolean asksNodes, String holdUp, List<String> faults) {
-        public static final Evidence NONE = new Evidence(0, 0, false, "", List.of());
+    public record Evidence(
+            long clockMillis,
+            long vouches,
+            boolean asksNodes,
+            String holdUp,
+            List<String> faults,
+            SourceTime sourceTime) {
+        public static final Evidence NONE = new Evidence(0, 0, false, "", List.of(), SourceTime.UNKNOWN);
 
         static Evidence read(WireReader in) {
-            return new Evidence(in.fixed64(), in.varlong(), in.bool(), in.string(), in.list(WireReader::string));
+            return new Evidence(
+                    in.fixed64(),
+                    in.varlong(),
+                    in.bool(),
+                    in.string(),
+                    in.list(WireReader::string),
+                    SourceTime.read(in));
         }
 
         void write(WireWriter out) {
@@ -94,10 +106,12 @@ public record MirrorReport(
             out.bool(asksNodes);
             out.string(holdUp);
             out.list(faults, (fault, to) -> to.string(fault));
+            sourceTime.write(out);
         }
 
-        public Evidence at(long newClockMillis) {
-            return new Evidence(newClockMillis, vouches, asksNodes, holdUp, faults);
+        /** For a report with that clock, which is so much later. */
+        public Evidence at(long newClockMillis, long laterMillis) {
+            return new Evidence(newClockMillis, vouches, asksNodes, holdUp, faults, sourceTime.after(laterMillis));
         }
     }
 
@@ -159,7 +173,7 @@ public record MirrorReport(
                 lagMillis + moreMillis,
                 sweptMillis + moreMillis,
                 problems,
-                evidence);
+                evidence.at(evidence.clockMillis, moreMillis));
     }
 
     public long count(boolean diverged) {

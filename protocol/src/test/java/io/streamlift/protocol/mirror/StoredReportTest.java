@@ -17,7 +17,7 @@ class StoredReportTest {
     private static final long MADE_MILLIS = 1_000_000;
 
     /** It was made at {@link #MADE_MILLIS} by the standby's clock, with a lag of 300 ms, on a machine whose clock is far off. */
-    private static final Event REPORT = reportWith(MirrorReport.Evidence.NONE.at(MADE_MILLIS));
+    private static final Event REPORT = reportWith(MirrorReport.Evidence.NONE.at(MADE_MILLIS, 0));
 
     @ParameterizedTest
     @ValueSource(longs = {-600_000, 0, 600_000})
@@ -46,7 +46,7 @@ class StoredReportTest {
     @Test
     void aReportOfTheFourthReleaseIsAsOldAsItsEvent() {
         byte[] data = reportWith(MirrorReport.Evidence.NONE).data();
-        int evidenceBytes = Long.BYTES + 4;
+        int evidenceBytes = 4 * Long.BYTES + 5;
         Event old = new Event(ID, REPORT.type(), new byte[0], Arrays.copyOf(data, data.length - evidenceBytes), false);
 
         MirrorReport report = read(old, 1_000, 4_000, -600_000).report();

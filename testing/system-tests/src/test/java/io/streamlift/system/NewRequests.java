@@ -11,6 +11,7 @@ import io.streamlift.protocol.cluster.NodeList;
 import io.streamlift.protocol.cluster.Retention;
 import io.streamlift.protocol.cluster.StreamRecord;
 import io.streamlift.protocol.feed.FeedSetting;
+import io.streamlift.protocol.mirror.SourceOutages;
 import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.NewStream;
 import io.streamlift.protocol.registry.RebuildStep;
@@ -44,7 +45,7 @@ final class NewRequests {
     private static final List<LongFunction<Request>> FOR_A_NODE = List.of(
             id -> new Request.AskFeedLag(id, FeedSetting.NEVER, false),
             id -> new Request.Retain(id, STREAM, 0, false, 1, Request.ANY_POSITION, EXPIRED),
-            id -> new Request.AllowExpiry(id, 0, 0),
+            id -> new Request.AllowExpiry(id, 0, 0, SourceOutages.NONE),
             id -> Request.Retain.question(id, STREAM, 0, false, Request.Retain.Intent.ASKS_FOR_GONE_IDS));
 
     private NewRequests() {}

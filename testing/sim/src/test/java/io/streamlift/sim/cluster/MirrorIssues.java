@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.streamlift.client.core.RetentionChange;
 import io.streamlift.feed.item.FeedItem;
 import io.streamlift.sim.known.ExpectedToFail;
 import java.util.ArrayList;
@@ -17,6 +18,26 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(ExpectedToFail.class)
 class MirrorIssues {
     private final TwoClusters clusters = new TwoClusters(1, ofHours(1));
+
+    @Test
+    void aStandbyThatWasDownShowsNothingThatItsSourceHasHidden() {
+        SimStream stream = clusters.source.stream("jobs");
+        stream.appendAndAwaitAck("first");
+        TwoClusters.retain(
+                clusters.source, stream.name(), new RetentionChange(0, new RetentionChange.Limits(90_000, 0), false));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        clusters.standby.nodes().forEach(SimNode::crash);
+        clusters.standby.registry().stop();
+        clusters.world.runFor(ofMinutes(2));
+        clusters.standby.heal();
+        clusters.awaitCaughtUp();
+
+        assertThat(clusters.standby
+                        .await(TwoClusters.read(clusters.standby, stream.name()))
+                        .orElseThrow())
+                .isEmpty();
+    }
 
     @Test
     void aGroupThatWasMadeAfterTheMirrorHadDiedMissesNothing() {

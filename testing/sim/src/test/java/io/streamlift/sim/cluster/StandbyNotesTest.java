@@ -2,6 +2,7 @@ package io.streamlift.sim.cluster;
 
 import static io.streamlift.sim.cluster.TwoClusters.retain;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a mirror notes in a standby's record guards the stream when that mirror is dead or late. */
+/** What a mirror notes on a standby guards its streams when that mirror is dead or late, or the source has been down. */
 class StandbyNotesTest {
     private final TwoClusters clusters = new TwoClusters(1, ofHours(1));
 
@@ -115,6 +116,38 @@ class StandbyNotesTest {
         clusters.world.runFor(ofSeconds(5));
 
         assertThat(shown(stream.name())).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutageOfTheSourceCountsTowardsNoAgeOnTheStandby(boolean mirrorIsDownToo) {
+        SimStream stream = clusters.source.stream("jobs");
+        stream.appendAndAwaitAck("before");
+        limitAge(stream, 60_000);
+        MirrorProcess mirror = follow();
+        clusters.source.nodes().forEach(SimNode::crash);
+        clusters.source.registry().stop();
+        if (mirrorIsDownToo) {
+            mirror.kill();
+        }
+        clusters.world.runFor(ofSeconds(90));
+        clusters.source.heal();
+        clusters.world.runFor(ofSeconds(5));
+        stream.appendAndAwaitAck("after");
+        long appendedMillis = clusters.wallMillis();
+        if (mirrorIsDownToo) {
+            follow();
+        }
+
+        clusters.world.runFor(ofMillis(appendedMillis + 30_000 - clusters.wallMillis()));
+        assertThat(clusters.source
+                        .await(TwoClusters.read(clusters.source, stream.name()))
+                        .orElseThrow())
+                .hasSize(2);
+        assertThat(shown(stream.name())).hasSize(2);
+
+        clusters.world.runFor(ofSeconds(50));
+        assertThat(shown(stream.name())).isEmpty();
     }
 
     private void loseAllThree(SimStream stream) {
