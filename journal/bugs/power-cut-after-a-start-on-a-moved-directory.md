@@ -14,6 +14,8 @@
 | `syncfs` | It waits for all that other programs have written to the volume. |
 | Flush the files that have changed lately | It depends on the time of day, and a crashed node always has some. |
 
+**Found in the fix.** The first version wrote the lock file at once. `ReleasedDataTest` showed that this changed a directory which the server then refused, so it now waits for the server's first write.
+
 **Cost.** The first start after a copy, or after the upgrade, flushes each file once. So does every start on a file system that keeps no time of birth.
 
 **What stays.** Files that are copied into a directory whose lock file stays in place are not noticed. A power cut between the `mv` and the start is beyond the server's reach.

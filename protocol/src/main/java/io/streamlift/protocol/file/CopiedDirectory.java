@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a data directory durable that has just been copied or moved here. Programs such as {@code mv} and {@code rsync} flush nothing, so a
@@ -21,21 +23,41 @@ import java.nio.file.attribute.BasicFileAttributes;
  * has been done, and no copy of it has the same.
  */
 public final class CopiedDirectory {
-    private CopiedDirectory() {}
+    private final FileChannel lock;
+
+    /** Null once the lock file has it. */
+    private final AtomicReference<@Nullable ByteBuffer> stamp;
+
+    private CopiedDirectory(FileChannel lock, @Nullable ByteBuffer stamp) {
+        this.lock = lock;
+        this.stamp = new AtomicReference<>(stamp);
+    }
+
+    /** Spares the next start the flushes. It comes with the server's first write, since a directory that is refused must stay as it is. */
+    public void noteInUse() {
+        ByteBuffer unwritten = stamp.get() == null ? null : stamp.getAndSet(null);
+        try {
+            if (unwritten != null) {
+                lock.write(unwritten, 0);
+            }
+        } catch (IOException full) {
+            // The next start flushes again.
+        }
+    }
 
     /**
-     * Says whether the directory had to be flushed.
+     * Flushes the directory, unless an earlier start has done so in this place.
      *
      * @param lock the readable channel that holds the lock on that file. Closing any other to the same file would drop the lock
      */
-    public static boolean flushIfNew(Path directory, String lockName, FileChannel lock) throws IOException {
+    public static CopiedDirectory flushIfNew(Path directory, String lockName, FileChannel lock) throws IOException {
         Path lockFile = directory.resolve(lockName);
         BasicFileAttributes own = Files.readAttributes(lockFile, BasicFileAttributes.class);
         ByteBuffer stamp = UTF_8.encode(own.fileKey() + " " + own.creationTime() + "\n");
         ByteBuffer found = ByteBuffer.allocate(stamp.remaining());
         lock.read(found, 0);
         if (!found.hasRemaining() && found.rewind().equals(stamp)) {
-            return false;
+            return new CopiedDirectory(lock, null);
         }
         Files.walkFileTree(directory, new SimpleFileVisitor<>() {
             @Override
@@ -66,11 +88,6 @@ public final class CopiedDirectory {
         if (directory.getParent() != null && Files.isReadable(directory.getParent())) {
             DurableFiles.flushParentOf(directory);
         }
-        try {
-            lock.write(stamp, 0);
-        } catch (IOException full) {
-            // The next start flushes again.
-        }
-        return true;
+        return new CopiedDirectory(lock, stamp);
     }
 }

@@ -17,20 +17,25 @@ class CopiedDirectoryTest {
     @Test
     void aCopyIsFlushedThoughItsOriginalHasBeen(@TempDir Path original, @TempDir Path copy) throws IOException {
         Files.writeString(Files.createDirectory(original.resolve("inner")).resolve("file"), "content");
-        assertThat(isFlushedAtStart(original)).isTrue();
+        start(original, false);
+        assertThat(original.resolve("lock")).isEmptyFile();
+        start(original, true);
 
         Files.copy(original.resolve("lock"), copy.resolve("lock"), StandardCopyOption.COPY_ATTRIBUTES);
+        start(copy, true);
 
-        assertThat(isFlushedAtStart(copy)).isTrue();
         assertThat(copy.resolve("lock"))
                 .content()
                 .isNotEmpty()
                 .isNotEqualTo(Files.readString(original.resolve("lock")));
     }
 
-    private static boolean isFlushedAtStart(Path directory) throws IOException {
+    private static void start(Path directory, boolean writes) throws IOException {
         try (FileChannel lock = FileChannel.open(directory.resolve("lock"), CREATE, READ, WRITE)) {
-            return CopiedDirectory.flushIfNew(directory, "lock", lock);
+            CopiedDirectory flushed = CopiedDirectory.flushIfNew(directory, "lock", lock);
+            if (writes) {
+                flushed.noteInUse();
+            }
         }
     }
 }

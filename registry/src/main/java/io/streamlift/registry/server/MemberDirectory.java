@@ -49,6 +49,7 @@ final class MemberDirectory implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lock;
+    private final CopiedDirectory flushed;
     private final MarkFile committed;
     private volatile @Nullable Membership membership;
     private volatile @Nullable String unfit;
@@ -58,7 +59,7 @@ final class MemberDirectory implements AutoCloseable {
         this.path = path;
         this.lock = lock;
         takeLock();
-        CopiedDirectory.flushIfNew(path, LOCK, lock);
+        flushed = CopiedDirectory.flushIfNew(path, LOCK, lock);
         membership = Files.notExists(path.resolve(NOTE))
                 ? null
                 : Files.size(path.resolve(NOTE)) == 0 ? recover(path, name) : read(path, name);
@@ -132,6 +133,7 @@ final class MemberDirectory implements AutoCloseable {
         DurableFiles.replace(path.resolve(NOTE), out.toByteArray());
         membership = next;
         formatIsRaised = true;
+        flushed.noteInUse();
     }
 
     @Override

@@ -52,6 +52,7 @@ final class DiskVolume implements Volume, AutoCloseable {
     private final Path root;
     private final Path live;
     private final FileChannel lock;
+    private final CopiedDirectory flushed;
     private volatile long usedBytes;
     private volatile long freeBytes;
     private volatile long sizeBytes;
@@ -64,7 +65,7 @@ final class DiskVolume implements Volume, AutoCloseable {
         live = root.resolve(LIVE);
         requireNothingForeign(root);
         lock = lock(root);
-        CopiedDirectory.flushIfNew(root, LOCK, lock);
+        flushed = CopiedDirectory.flushIfNew(root, LOCK, lock);
         DiskFolder.createDirectory(live);
         // A process that was killed just after a rename has left the new name in the cache alone.
         DiskFolder.flushDirectory(root);
@@ -83,7 +84,10 @@ final class DiskVolume implements Volume, AutoCloseable {
 
     @Override
     public Folder folder() {
-        return new DiskFolder(live, true, this::measureFreeIfDue);
+        return new DiskFolder(live, true, grown -> {
+            flushed.noteInUse();
+            measureFreeIfDue(grown);
+        });
     }
 
     @Override
