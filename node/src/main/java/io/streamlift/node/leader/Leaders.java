@@ -97,16 +97,15 @@ public final class Leaders {
 
     /**
      * Has another member serve a stream whose requests this node, being slow, would refuse. Returns that member, or
-     * {@link NodeList#NOBODY}. The member may lag a little, since its election fetches what it lacks.
+     * {@link NodeList#NOBODY}. The member need not have caught up, since its election fetches what it lacks.
      */
     public int passOn(Replica replica) {
         StreamRecord record = replica.record();
         if (!record.quorum().contains(shard.self()) || replica.state().isRecordInDoubt()) {
             return NodeList.NOBODY;
         }
-        LeaderTerm term = replica.role() instanceof Leader active ? active.term() : null;
-        int member = Successors.ofBackloggedNode(
-                shard, record, node -> term == null || !term.members().mayBeFarBehind(node), leaderForClients(replica));
+        int likely = leaderForClients(replica);
+        int member = Successors.ofBackloggedNode(shard, record, node -> node == likely);
         Leader leader = member == NodeList.NOBODY ? null : current(replica);
         return leader == null
                         || (heirs.isReady(leader, member, Heirs.Need.PRESSING) && handovers.asSlow(leader, member))

@@ -15,13 +15,14 @@ final class Successors {
     }
 
     /** For a slow node that refuses requests. Even a busy member serves better, if a majority is no slower than that. */
-    static int ofBackloggedNode(LeaderContext shard, StreamRecord record, IntPredicate canSucceed, int preferred) {
+    static int ofBackloggedNode(LeaderContext shard, StreamRecord record, IntPredicate preferred) {
         NodeList sound =
                 record.quorum().filter(node -> isPeerWithRoom(shard, node) && !shard.peers.health.isSlow(node));
         if (!record.quorum().majority(sound::contains)) {
             return NodeList.NOBODY;
         }
-        return sound.contains(preferred) && canSucceed.test(preferred) ? preferred : sound.first(canSucceed);
+        int best = sound.first(preferred);
+        return best == NodeList.NOBODY ? sound.get(0) : best;
     }
 
     /** For a node whose disk is full. */

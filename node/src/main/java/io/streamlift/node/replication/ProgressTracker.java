@@ -46,12 +46,6 @@ public final class ProgressTracker {
         return node == shard.self() || (logSender != null && logSender.isSynced());
     }
 
-    /** Whether the member may lack so much that it would give the stream back, if it were handed it. */
-    public boolean mayBeFarBehind(int node) {
-        LogSender logSender = shipperTo(node);
-        return logSender != null && logSender.mayBeFarBehind();
-    }
-
     /** Whether the member lacks events, and its disk has no room for them. */
     public boolean isLeftBehind(int node) {
         LogSender logSender = shipperTo(node);
