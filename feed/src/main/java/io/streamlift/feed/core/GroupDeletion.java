@@ -22,6 +22,9 @@ public final class GroupDeletion {
     private boolean mayHaveBegun;
     private boolean hasBegun;
 
+    /** The incarnation that it has last tried to end, or 0 if the group had no record. */
+    private long tried;
+
     public GroupDeletion(Driver driver, FeedSetting feed, String group, long timeoutMillis) {
         this.driver = driver;
         this.group = group;
@@ -37,10 +40,16 @@ public final class GroupDeletion {
 
     private void attempt() {
         streams.head()
-                .then(head -> hasBegun && !head.isIn(State.DELETING)
+                .then(head -> (hasBegun && !head.isIn(State.DELETING)) || isOfLaterGroup(head)
                         ? Pending.of(true)
                         : streams.leasesUnder(head).then(leases -> delete(head, leases)))
                 .whenDone(outcome::succeed, this::retryAfter);
+    }
+
+    /** An attempt with no answer may have ended the group, and a worker may since have made the next. One deletion must not end both. */
+    private boolean isOfLaterGroup(Head head) {
+        GroupRecord record = head.record();
+        return mayHaveBegun && tried != 0 && record != null && record.incarnation() != tried;
     }
 
     private Pending<Boolean> delete(Head head, List<LeaseSummary> leases) {
@@ -57,6 +66,7 @@ public final class GroupDeletion {
         GroupRecord deleting = record == null
                 ? new GroupRecord(State.DELETING, driver.newOwner(), "", false, false, List.of())
                 : record.in(State.DELETING);
+        tried = record == null ? 0 : record.incarnation();
         return streams.change(head, deleting).orElse(this::noteDoubt).then(changed -> delete(changed, leases));
     }
 

@@ -26,6 +26,7 @@ import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.protocol.wire.WireWriter;
 import io.streamlift.sim.cluster.FeedProcess;
 import io.streamlift.sim.cluster.SimFeed;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -118,6 +119,31 @@ class FeedGroupLifeTest {
         join(feed);
         stream.appendAndAwaitAck("later");
         feed.requireNoDebt();
+    }
+
+    @Test
+    void aDeletionWhoseAnswerWasLostSparesTheNextGroup() {
+        SimFeed feed = start(1);
+        long deleted = rest(feed);
+        SimNode home = cluster.machineOf(cluster.stream(GroupRecord.streamOf(feed.setting(), GROUP))
+                .record()
+                .quorum()
+                .get(0));
+        long appends = home.stats().getOrDefault("appends_total", 0L);
+        List<Object> outcome = new ArrayList<>();
+        FeedProcess deleter = feed.deleteGroup(outcome::add);
+        cluster.runUntil(() -> home.stats().getOrDefault("appends_total", 0L) > appends);
+        deleter.pause();
+        home.resetConnections();
+        cluster.runFor(ofSeconds(5));
+        FeedProcess next = join(feed);
+        assertThat(next.incarnation()).isNotEqualTo(deleted);
+
+        deleter.resume();
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(outcome).containsExactly(true);
+        assertThat(next.failure()).isNull();
     }
 
     @Test
