@@ -21,6 +21,12 @@ final class PacketLossDetector {
         Connectivity connectivity();
     }
 
+    /**
+     * A node that has stood still saw no stall, but has caused one at the other end of each link. So for this long it does not call itself
+     * sound, which tells its peers to excuse those.
+     */
+    private static final long UNSOUND_MILLIS = 2_000;
+
     private final NodeLoad load;
     private final int shard;
     private long lateAt = -Stalls.MEMORY_MILLIS;
@@ -31,8 +37,12 @@ final class PacketLossDetector {
         this.shard = shard;
     }
 
-    /** Publishes a verdict. Returns whether some link has stalled or is far, so that others should be pinged for comparison. */
-    boolean judge(Iterable<? extends Link> links, long nowMillis) {
+    /**
+     * Publishes a verdict. Returns whether some link has stalled or is far, so that others should be pinged for comparison.
+     *
+     * @param peersExcuse false while some may run the last release, which holds a stall against itself for as long as it remembers it
+     */
+    boolean judge(Iterable<? extends Link> links, long nowMillis, boolean peersExcuse) {
         boolean late = load.isLate();
         lateAt = late ? nowMillis : lateAt;
         boolean inDoubt = false;
@@ -49,11 +59,13 @@ final class PacketLossDetector {
             inDoubt |= isFar || (!link.isDown() && link.stalls().areRecent(nowMillis));
             far += isFar && link.connectivity() == Connectivity.SOUND ? 1 : 0;
             clean += link.stalls().isClean(nowMillis) ? 1 : 0;
-            bad += (repeated || stillBad) && link.connectivity() == Connectivity.SOUND ? 1 : 0;
+            bad += (repeated && link.connectivity() == Connectivity.SOUND)
+                            || (stillBad && link.connectivity() != Connectivity.LOSSY)
+                    ? 1
+                    : 0;
         }
         lossy = (bad >= 2 && bad > clean) || (far >= 2 && clean == 0);
-        // A node that has stood still saw no stall, but has caused one at the other end of each link.
-        boolean sound = clean > 0 && nowMillis - lateAt >= Stalls.MEMORY_MILLIS;
+        boolean sound = clean > 0 && nowMillis - lateAt >= (peersExcuse ? UNSOUND_MILLIS : Stalls.MEMORY_MILLIS);
         load.judgeLinks(shard, lossy ? Connectivity.LOSSY : sound ? Connectivity.SOUND : Connectivity.UNKNOWN);
         return inDoubt;
     }

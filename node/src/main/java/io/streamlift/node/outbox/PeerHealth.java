@@ -59,6 +59,9 @@ public final class PeerHealth {
         peer.fitness = sender.fitness();
         peer.demoted = sender.demoted();
         peer.connectivity = sender.connectivity();
+        if (peer.connectivity == Connectivity.UNKNOWN) {
+            peer.stalls.excuseRepeats(table.awakeMillis);
+        }
         peer.reachesRegistry = sender.reachesRegistry();
         if (peer.full != sender.full()) {
             peer.full = sender.full();
@@ -84,7 +87,7 @@ public final class PeerHealth {
                 load.noteLostPeer(shard);
             }
         }
-        if (packetLoss.judge(table.all(), table.awakeMillis)) {
+        if (packetLoss.judge(table.all(), table.awakeMillis, membership.hasFifthVersion())) {
             watchOthers();
         }
         if (shard == 0) {

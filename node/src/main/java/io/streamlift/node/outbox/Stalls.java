@@ -54,8 +54,13 @@ final class Stalls {
 
     /** This node has been late itself, which may explain the stalls so far. */
     void excuse(long nowMillis) {
-        excusedMillis = nowMillis;
+        excuseRepeats(nowMillis);
         lateSinceMillis = Long.MAX_VALUE;
+    }
+
+    /** The peer may have caused the stalls so far. */
+    void excuseRepeats(long nowMillis) {
+        excusedMillis = nowMillis;
     }
 
     /** Whether it has stalled twice within the last few seconds. One pause, crash or partition is one stall. */

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.world.Wire;
@@ -39,6 +40,28 @@ class LossyNodeTest {
 
         traffic.finishWithNothingLost();
         assertThat(traffic.slowest()).isLessThan(ofSeconds(2));
+    }
+
+    /** Each of them is often late enough to have caused a stall, as on full cores. */
+    @Test
+    void notEvenIfItsPeersStandStillEveryFewSeconds() {
+        SimStream stream = writtenStream();
+        List<SimNode> peers = List.of(cluster.node("b"), cluster.node("c"));
+        cluster.world().every(ofSeconds(7), () -> {
+            peers.forEach(SimNode::pause);
+            cluster.world().after(ofMillis(170), () -> peers.forEach(SimNode::resume));
+        });
+        cluster.runFor(ofSeconds(8));
+
+        for (SimNode peer : peers) {
+            losePackets(peer.endpoint().to(cluster.node("a").endpoint()), LOSS / 2);
+        }
+        cluster.runFor(ofSeconds(30));
+
+        for (int i = 0; i < 60; i++) {
+            assertThat(stream.inspectOn("a").leading()).isFalse();
+            cluster.runFor(ofMillis(500));
+        }
     }
 
     @Test
@@ -173,16 +196,20 @@ class LossyNodeTest {
         to.to(from).lagBy(ofMillis(millis));
     }
 
-    /** TCP turns a loss into a stall, which doubles each time that the packet is lost again. */
     private void losePackets(Wire wire) {
+        losePackets(wire, LOSS);
+    }
+
+    /** TCP turns a loss into a stall, which doubles each time that the packet is lost again. */
+    private void losePackets(Wire wire, double share) {
         wire.mend();
         long stallMillis = 0;
-        while (losing && random.nextDouble() < LOSS) {
+        while (losing && random.nextDouble() < share) {
             stallMillis = 2 * stallMillis + RETRANSMISSION_MILLIS;
             wire.cut(Wire.Cut.HOLDS);
         }
         if (losing) {
-            cluster.world().after(ofMillis(stallMillis + PACKET_MILLIS), () -> losePackets(wire));
+            cluster.world().after(ofMillis(stallMillis + PACKET_MILLIS), () -> losePackets(wire, share));
         }
     }
 }
