@@ -1,8 +1,13 @@
 package io.streamlift.sim.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.streamlift.sim.cluster.SimClient;
+import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
 import io.streamlift.sim.known.ExpectedToFail;
@@ -20,6 +25,42 @@ class FrozenStreamIssues {
         assertThat(new TrueDiskAfterCopyTest().startTheTrueDiskAfterAWrite().tryReadAll())
                 .as("a read")
                 .isPresent();
+    }
+
+    @Test
+    void aStreamWhoseOnlyCopyIsDamagedMoves() {
+        Traffic.fill(stream, 64);
+        cluster.runFor(ofSeconds(240));
+        SimNode owner = cluster.node("a");
+        for (int flips = 0; flips < 100 && owner.canReadAllOf(stream); flips++) {
+            owner.rotHistory();
+        }
+        assumeFalse(owner.canReadAllOf(stream));
+
+        stream.moveTo("b");
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(stream.isSettledOn("b")).as("the move has ended").isTrue();
+    }
+
+    @Test
+    void aStreamThatWaitsForAMemberToCatchUpIsCountedAsWaiting() {
+        stream.moveAndAwaitSettled("a", "b", "c");
+        cluster.node("b").killProcess();
+        Traffic.fill(stream, 24_000);
+        cluster.node("a").disk().slowTo(ofMillis(80), ofMillis(90));
+        cluster.node("b").start();
+        cluster.runFor(ofSeconds(1));
+
+        cluster.node("c").killProcess();
+        var append = stream.append("waits");
+        cluster.runFor(ofSeconds(8));
+        assumeFalse(append.getNow(null) == SimClient.Outcome.STORED);
+        assumeTrue(stream.inspectOn("b").end() < 24_000);
+
+        assertThat(cluster.registry().status().waiting())
+                .as("streams that wait")
+                .isOne();
     }
 
     @Test

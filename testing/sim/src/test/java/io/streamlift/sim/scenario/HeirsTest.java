@@ -134,8 +134,8 @@ class HeirsTest {
         SimStream stream = createWithSmallLastMember();
         SimNode small = cluster.node("c");
         SimStream own = cluster.createStreamOn("c");
-        storeSmallAppends(own, 17_000);
-        storeSmallAppends(stream, 17_000);
+        storeSmallAppends(own, 22_000);
+        storeSmallAppends(stream, 22_000);
         cluster.runFor(ofSeconds(1));
         Traffic traffic = write(own);
         long ownBytes = count(small, "id_bytes");

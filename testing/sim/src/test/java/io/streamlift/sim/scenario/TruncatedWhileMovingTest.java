@@ -51,6 +51,23 @@ class TruncatedWhileMovingTest {
         assertThat(stream.quorum()).hasSize(3);
     }
 
+    /** Each truncation that such a leader takes is left in doubt, and settling that takes an epoch. */
+    @Test
+    void itMovesThoughItsLeaderIsCutOffFromTheRegistry() {
+        fill();
+        stream.moveAndAwaitSettled("a", "b", "c");
+        stream.moveTo("a", "b", "d");
+        cluster.runUntil(stream::isMoving);
+
+        cluster.cut(cluster.node("a").endpoint(), cluster.registry().endpoint());
+        for (int turn = 0; turn < 180; turn++) {
+            var _ = stream.retain(Request.ANY_POSITION, truncation());
+            cluster.runFor(ofMillis(500));
+        }
+
+        assertThat(stream.quorum()).contains("d");
+    }
+
     @Test
     void itIsRepairedToo() {
         fill();
