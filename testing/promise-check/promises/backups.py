@@ -3,7 +3,7 @@ import shutil
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import now
-from episodes import EPISODES, episode
+from episodes import EPISODES, episode, heavy_standalone
 from load import outcome, path, seen
 
 
@@ -28,7 +28,7 @@ async def loads_through_a_power_cut(o, promise, *command):
     for node in o.c.nodes:
         node.lose_unflushed_writes(o.random)
     await o.restart(*o.c.nodes)
-    await o.c.until(o.c.healthy, 60)
+    await o.until_ready()
     for _ in range(2):
         code, lines = await o.c.command(*command, "--unpaced")
         o.finding(promise, code == 0, f"{command} was interrupted, and then exited with {code}: {lines[-3:]}")
@@ -83,7 +83,7 @@ async def export_and_import(o):
                 await read_as_saved(new.c, o.c, stream, (95,), began, ended)
 
 
-@episode
+@heavy_standalone
 async def salvage_after_a_power_cut(first):
     """Everything loses power under load and in the midst of waves, and the registry never comes back."""
     async with busy_aside(first) as o:
@@ -98,6 +98,7 @@ async def salvage_after_a_power_cut(first):
         await come_to_rest(o)
         began, (code, text) = now(), await c.offline("backup", "salvage", folder, *(node.data for node in c.nodes))
         o.finding(93, code == 0, f"a salvage from every node's directory exited with {code}: {text[-600:]}")
+        await o.load.disconnect()  # The next cluster has the same addresses.
         await c.down()
         async with first.aside() as new:
             code, lines = await new.c.command("backup", "restore", folder, "--unpaced")

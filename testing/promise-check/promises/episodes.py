@@ -1,16 +1,31 @@
 """The operator, who keeps waves running, and the faults. Each episode starts from a healthy cluster."""
-import asyncio, collections, contextlib, os, shutil, traceback, uuid
+import asyncio, contextlib, os, shutil, uuid
 from asyncio import gather, sleep
 from cluster import Cluster, SetUpFailed, now, sh
 from load import Load, path
+from scopes import task_scope
 
-EPISODES, CARVE_OUTS = {}, []
+EPISODES, CARVE_OUTS, STANDALONE, LIGHT = {}, [], set(), set()
+# pacing.md lets a wave take two minutes over a long stream that is being written, unless it has a deadline. The check allows none more than one.
+LONG_GROUPS, LONG_WAVE_SECONDS = ("hot", "big", "xbig", "flood/", "handed/"), 25
 MAX_DESCRIBED = 100  # of one group at once. Only the cold streams are more
 
 
 def episode(play):
     EPISODES[play.__name__] = play
     return play
+
+
+def heavy_standalone(play):
+    """An episode that starts every cluster that it needs. Its operator's own cluster has no servers."""
+    STANDALONE.add(play.__name__)
+    return episode(play)
+
+
+def standalone(play):
+    """The same, with so few servers and requests that a small lane can play it."""
+    LIGHT.add(play.__name__)
+    return heavy_standalone(play)
 
 
 def carve_out(play):
@@ -48,6 +63,7 @@ class Operator:
         c, names, upsets = self.c, [node.name for node in onto], self.upsets
         self.goals[group], self.reached[group] = (factor, names), None
         order = {"prefix": f"{group}/", "factor": factor} | ({"onto": names} if onto else {}) | ({"existing_only": True} if c.newest else {})
+        order |= {"finish_in_seconds": LONG_WAVE_SECONDS} if group.startswith(LONG_GROUPS) else {}
         status, wave = await c.ask("POST", "/v1/waves", order, seconds=0)
         if status != 200:
             await sleep(1)
@@ -133,7 +149,8 @@ class Operator:
 
     # Between episodes
 
-    async def settle(self):
+    async def mend(self):
+        """Ends every fault, and says whether all servers then serve."""
         c = self.c
         await c.heal()
         for server in c.servers:
@@ -154,7 +171,15 @@ class Operator:
                     break
             return self.finding(31, False, f"{server} does not serve again: {server.last_words()}")
         self.calm_since = min(self.calm_since, now())
-        if not all(await gather(*map(back, c.servers))):
+        return all(await gather(*map(back, c.servers)))
+
+    async def until_ready(self, seconds=60):
+        """For a cluster that cannot be healthy, since a restore has broken off."""
+        return all(await gather(*(self.c.until(lambda node=node: is_ready(node), seconds) for node in self.c.nodes)))
+
+    async def settle(self):
+        c = self.c
+        if not await self.mend():
             return False
         if not self.finding(31, await c.until(c.healthy, 90, 0.1), f"the cluster is not healthy 90 s after the fault: {summary(await c.status())}"):
             return False
@@ -169,19 +194,6 @@ class Operator:
                     shutil.rmtree(f"{node.data}/{name}")
         self.id_may_change.clear()
         return True
-
-    async def play(self, name):
-        self.name, self.calm_since = name, float("inf")
-        self.c.record(t="episode", name=name, t0=now())
-        self.c.say(name, loud=True)
-        try:
-            await EPISODES[name](self)
-        except Exception as failure:
-            self.c.record(t="harness", t0=now(), text=f"{name}: {failure if isinstance(failure, SetUpFailed) else traceback.format_exc()}")
-            self.c.say(f"  could not be played: {failure!r}", loud=True)
-        sound = await self.settle()
-        self.c.rebooting = False
-        return sound
 
     # What episodes are made of
 
@@ -209,8 +221,11 @@ class Operator:
                 await c.secure()
             try:
                 await c.up()
-                yield Operator(c, clients(c, self.random, 0, 0), self.random)
+                async with task_scope():  # or they would ask the next cluster at these addresses
+                    yield Operator(c, clients(c, self.random, 0, 0), self.random)
             finally:
+                for server in c.servers:
+                    server.arrive()
                 await c.down()
                 c.file.close()
 

@@ -24,7 +24,7 @@ import java.util.TreeMap;
 public final class Checker {
     private static final String CLUSTER = "the cluster";
 
-    /** In a shorter run, one unlucky disk can decide the share of streams that are lost. */
+    /** In a shorter run, one unlucky disk can decide the share of streams that are lost. A part of a run has no such allowance. */
     private static final long LONG_RUN_MICROS = 600_000_000;
 
     private static final int MOST_PERCENT_UNREAD = 10;
@@ -45,7 +45,9 @@ public final class Checker {
             streams.forEach((stream, entries) -> checkStream(stream, new History(entries), facts, verdict));
         }
         for (Finished finished : run.all(Finished.class)) {
-            if (finished.end() >= LONG_RUN_MICROS && verdict.percentUnread() >= MOST_PERCENT_UNREAD) {
+            boolean isLong = finished.end() >= LONG_RUN_MICROS
+                    || !run.all(Entry.PartOfRun.class).isEmpty();
+            if (isLong && verdict.percentUnread() >= MOST_PERCENT_UNREAD) {
                 String what = "too many streams were not read back whole, so too little was checked";
                 verdict.add(new Violation(Promise.RECORD, CLUSTER, finished.end(), what, List.of()));
             }
@@ -73,6 +75,7 @@ public final class Checker {
                         .map(Entry.Harm::node)
                         .distinct()
                         .count());
+        run.all(Entry.GroupBegan.class).forEach(_ -> verdict.count("groups of the feed made", 1));
         run.all(Entry.Probe.class).forEach(probe -> checkProbe(probe, verdict));
         if (run.all(Finished.class).isEmpty()) {
             verdict.add(new Violation(Promise.RECORD, CLUSTER, 0, "the run broke off", List.of()));
@@ -113,6 +116,8 @@ public final class Checker {
                                     + (trim.change().hasCondition() ? " with a condition: " : ": ")
                                     + trim.outcome(),
                             1);
+                case Entry.Fed item -> verdict.count(Verdict.FED + item.news(), 1);
+                case Entry.Erase call -> verdict.count(Verdict.ERASURES + call.outcome(), 1);
                 case Entry.TailOpened opened
                 when opened.via().startsWith(Entry.GRPC) -> verdict.count("over gRPC, tails opened", 1);
                 case Append call ->
