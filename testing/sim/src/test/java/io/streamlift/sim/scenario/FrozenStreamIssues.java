@@ -1,6 +1,7 @@
 package io.streamlift.sim.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
@@ -30,7 +31,7 @@ class FrozenStreamIssues {
     @Test
     void aStreamWhoseOnlyCopyIsDamagedMoves() {
         Traffic.fill(stream, 64);
-        cluster.runFor(ofSeconds(240));
+        cluster.runFor(ofMinutes(4));
         SimNode owner = cluster.node("a");
         for (int flips = 0; flips < 100 && owner.canReadAllOf(stream); flips++) {
             owner.rotHistory();
