@@ -140,11 +140,13 @@ class HeirsTest {
         Traffic traffic = write(own);
         long ownBytes = count(small, "id_bytes");
         long refused = count(small, "requests_overloaded_total");
+        small.disk().slowReadsTo(ofMillis(2));
 
         cluster.node("a").stop();
         cluster.runUntil(() -> count(small, "id_bytes") > ownBytes + (1 << 20));
         cluster.runFor(ofSeconds(3));
 
+        assertThat(stream.inspectOn("b").leading()).as("it has been passed over").isTrue();
         assertThat(count(small, "requests_overloaded_total")).isEqualTo(refused);
         traffic.finishWithNothingLost();
     }
