@@ -56,6 +56,7 @@ Every run had three cores of a busy machine, four nodes, 100 streams and `--unti
 | 4 | no | `upgrade`, `unmounted_volume`, `flipped_bits`, `old_disk`, `retire_dead_node`, `add_and_drain` | **Failed** LOSS by the run's mistake above, and RECOVERY because three nodes cannot give factor 4. All else held. |
 | 6 | no | `retire_dead_node`, `full_disk`, `backup`, `clock_steps`, `storm`, `long_outage`, `slightly_old_disk`, `replace_disk`, `waiting_streams`, `swap_registry_members`, `kill_quorum`, `cancelled_upgrade`, and all three ambushes | Passed. It met that refusal again. |
 | 7 | no | `wrong_clock_at_boot`, the three that harm a member's disk, `rolling_restart`, `rolling_registry_restart`, both `fault_when`, both `restart_after`, `kill_registry` | Passed |
+| 8 | no | `kill_node`, `stop_node`, `partition_node`, `one_way_links`, `split`, `cut_from_registry`, `slow_disk`, `pause_registry_leader`, `flipped_bits` | Passed. It alone had the last changes to the checks. |
 | 1 | no | `calm` and `pause_node` with `--parts 2`, smaller still and not extended | Passed |
 
-**Not run: anything timed, at the full rate, on six nodes, or in four parts.** So the 35 minutes are not measured, and it is not known whether eight cores keep the limits on time with the feed added. No recovery in these light runs had to wait its four minutes.
+**Not run: anything timed, at the full rate, on six nodes, or in four parts.** So the 35 minutes are not measured, and it is not known whether eight cores keep the limits on time with the feed added. No recovery in these light runs had to wait its four minutes, and few were of streams that a group followed.

@@ -47,7 +47,7 @@ All three had stopped setting themselves up because the product had changed. Men
 
 | case | why it had no verdict | the mended form |
 |---|---|---|
-| A failed flush is trusted after a restart | New segments are filled with a marker, so the thin disk had no holes, and the flush succeeded. | It frees the blocks that hold only the marker, and restores them after the failure. The flush fails, the retry is acknowledged, and the event survives the power cut. A read just after the start may be refused, and is repeated. |
+| A failed flush is trusted after a restart | New segments are filled with a marker, so the thin disk had no holes, and the flush succeeded. | It frees the blocks that hold only the marker, and restores them after the failure. The flush fails, the retry is acknowledged, and the event survives the power cut. A read just after the start may be refused, and is repeated. With the fix taken out of the build, it shows the loss. |
 | One unreadable sector stops the node | A node first reads from the page cache with `preadv2`, straight from libc, and so passed by the library that fakes the sector. | That call finds nothing cached. The node mends the range and goes on. |
 | A move beside a full member never ends | Repair replaces a full member as soon as it lags, before the drain could begin. | The spare nodes stand still until the drain has been ordered. The stream leaves both nodes. |
 
