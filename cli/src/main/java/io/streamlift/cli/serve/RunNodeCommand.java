@@ -156,10 +156,10 @@ public final class RunNodeCommand implements Callable<Integer> {
                 faultFile));
         boolean mayWait = !Boolean.getBoolean(QUICK_START);
         if (!noWarmUp) {
-            server.warmUp(mayWait, giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
+            server.warmUps().forWaves(mayWait, giveWay -> MutedLog.during(() -> Rehearsal.play(giveWay)));
         }
         if (mayWait) {
-            server.warmUpApis();
+            server.warmUps().forApis();
         }
         server.endStartWith(client -> ReturnedDisk.recoverFrom(options.dataDir, client));
         server.start();
