@@ -185,9 +185,10 @@ public final class SettingsRestore {
         Map<String, TokenInfo> present =
                 await(admin.tokens()).stream().collect(Collectors.toMap(TokenInfo::digest, token -> token));
         Set<Long> takenIds = present.values().stream().map(TokenInfo::id).collect(Collectors.toSet());
+        long nowMillis = System.currentTimeMillis();
         // The valid ones go first, since a salvage's revocations may have left room for no others.
         Comparator<TokenInfo> validFirst =
-                Comparator.comparing(token -> token.revoked() || token.hasExpiredAt(savedMillis));
+                Comparator.comparing(token -> token.revoked() || token.hasExpiredAt(nowMillis));
         for (TokenInfo token : saved.stream().sorted(validFirst).toList()) {
             String what =
                     (token.revoked() ? "the revocation of token " : "token ") + token.id() + " (" + token.name() + ")";

@@ -60,7 +60,9 @@ public final class WarmUps {
             ended.complete(true);
         });
         if (mayDelayJoin && Runtime.getRuntime().availableProcessors() == 1 && isNew()) {
-            LOG.info("This new node has one core, so it warms up for up to {} s before it joins", JOIN_PATIENCE_MILLIS / 1000);
+            LOG.info(
+                    "This new node has one core, so it warms up for up to {} s before it joins",
+                    JOIN_PATIENCE_MILLIS / 1000);
             mayBoot = ended.completeOnTimeout(false, JOIN_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
             thread.start();
         } else {

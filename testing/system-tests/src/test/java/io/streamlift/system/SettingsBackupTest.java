@@ -126,6 +126,25 @@ class SettingsBackupTest {
         }
     }
 
+    /** A table that a salvage has filled with revocations has room only for the tokens that are still valid. */
+    @Test
+    void aTokenThatHasExpiredSinceTheBackupIsRestoredAfterTheValidOnes() throws IOException, InterruptedException {
+        Path backup = dir.resolve("expiring");
+        old.cli("token create brief --read chat/ --expires 8s").succeeded();
+        long expiredMillis = System.currentTimeMillis() + 8_000;
+        var _ = tokenIn(old, "lasting");
+        old.cli("backup create " + backup + " --unpaced").succeeded();
+
+        try (TestCluster fresh = new TestCluster("settings-expired", 1, true)) {
+            TestCluster.eventually("the token expires", () -> System.currentTimeMillis() > expiredMillis);
+
+            assertThat(fresh.cli("backup restore --settings-only " + backup)
+                            .succeeded()
+                            .err())
+                    .containsSubsequence("(lasting)", "(brief)");
+        }
+    }
+
     @Test
     void theBackupsOwnClusterIsGivenNone() {
         old.cli("backup restore --settings-only " + dir.resolve("all")).failedSaying("is of this very cluster");
