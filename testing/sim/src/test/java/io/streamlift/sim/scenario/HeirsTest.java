@@ -146,7 +146,9 @@ class HeirsTest {
         cluster.runUntil(() -> count(small, "id_bytes") > ownBytes + (1 << 20));
         cluster.runFor(ofSeconds(3));
 
-        assertThat(stream.inspectOn("b").leading()).as("it has been passed over").isTrue();
+        assertThat(stream.inspectOn("b").leading())
+                .as("it has been passed over")
+                .isTrue();
         assertThat(count(small, "requests_overloaded_total")).isEqualTo(refused);
         traffic.finishWithNothingLost();
     }
