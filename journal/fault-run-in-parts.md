@@ -28,9 +28,9 @@ A first version had passed its doctored records, but no real run of it had a ver
 - A deletion with no condition was not owed.
 - An item's own positions could have a gap.
 
-**The hang at a node's restart was no bug of the product.** The same load on three shared cores stood at "start node-2" for 224 s. The node had served after 31 s, and the run was waiting for a healthy cluster, which prints nothing for three minutes.
+**The hang at a node's restart was very likely no bug of the product.** Its logs were gone, but the same load on three shared cores stood at "start node-2" for 224 s. The node had served after 31 s, and the run was waiting for a healthy cluster, which prints nothing for three minutes.
 All four nodes were backlogged. The run then failed RECOVERY, and all else held. The deletions and the intruders did not shrink below 100 and 40 a second, and a profile of the run's own process showed mostly TLS handshakes.
-My first guess was the optimising compiler, which had a quarter of the time, but the run stood as long without it. The additions now shrink below `--rate 100`, and the erasures follow the rate. A run that really hangs now gets a verdict after 15 minutes.
+My first guess was the optimising compiler, which had a quarter of the time, but the run stood still without it too. The additions now shrink below `--rate 100`, and the erasures follow the rate. A run that really hangs now gets a verdict after 15 minutes.
 
 **One mistake of the run.** A wave had just taken streams from factor 4 to 1 when their node was retired. Every other node had a left copy, so `stream recover` asked for another node, as the manual says. The run called that LOSS.
 It now starts the successor, if the status agrees that every node has left copies, and the second attempt has no excuse.
@@ -47,4 +47,15 @@ One light run had three bugs planted at once.
 
 ## What was played
 
-RUNS
+Every run had three cores of a busy machine, four nodes, 100 streams and `--untimed`, and all but the first had `--rate 20` and only the quick compiler. Each was made once.
+
+| seed | secured | episodes | verdict |
+|---|---|---|---|
+| 1 | yes | The first ambush, at `--rate 100` | **Failed** RECOVERY for lack of cores, as above. A second try without the optimising compiler was stopped. |
+| 3 | yes | `kill_registry_leader`, `empty_disk`, `kill_everything` | Passed |
+| 4 | no | `upgrade`, `unmounted_volume`, `flipped_bits`, `old_disk`, `retire_dead_node`, `add_and_drain` | **Failed** LOSS by the run's mistake above, and RECOVERY because three nodes cannot give factor 4. All else held. |
+| 6 | no | `retire_dead_node`, `full_disk`, `backup`, `clock_steps`, `storm`, `long_outage`, `slightly_old_disk`, `replace_disk`, `waiting_streams`, `swap_registry_members`, `kill_quorum`, `cancelled_upgrade`, and all three ambushes | Passed. It met that refusal again. |
+| 7 | no | `wrong_clock_at_boot`, the three that harm a member's disk, `rolling_restart`, `rolling_registry_restart`, both `fault_when`, both `restart_after`, `kill_registry` | Passed |
+| 1 | no | `calm` and `pause_node` with `--parts 2`, smaller still and not extended | Passed |
+
+**Not run: anything timed, at the full rate, on six nodes, or in four parts.** So the 35 minutes are not measured, and it is not known whether eight cores keep the limits on time with the feed added. No recovery in these light runs had to wait its four minutes.
