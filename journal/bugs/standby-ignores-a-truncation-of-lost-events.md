@@ -6,6 +6,8 @@
 
 **Cause.** While a loss was noted, the mirror copied no first position at all. That rule dates from when a record had one position for both truncations and losses.
 
-**Fix.** It copies the position that was ordered, if that lies below the loss (`Divergence.deletedBelow`). One that equals it may be the work of a recovery below cluster version 5, and still waits for the next event to go.
+**Fix.** It copies the position that was ordered, unless the record had the whole loss as truncated when the mirror first saw it (`Divergence.deletedBelow`). That may be the work of a recovery below cluster version 5, and still waits for the next event to go.
+
+**Found in the fix.** The first version ignored every truncation that equalled the loss, which an outside test showed to be the most natural one. The note now has a bit for how the loss was first seen.
 
 **Test.** `StandbyNotesTest.eventsThatTheSourceHasLostGoOnceItTruncatesThem`.

@@ -51,7 +51,9 @@ final class Divergence {
         if (lostBelow == 0) {
             return theirs.firstPosition();
         }
-        return theirs.truncatedBelow() < lostBelow ? theirs.truncatedBelow() : 0;
+        return theirs.truncatedBelow() >= lostBelow && lossNote(state).passedForTruncated()
+                ? 0
+                : theirs.truncatedBelow();
     }
 
     static String describeLoss(long lostBelow) {
@@ -107,13 +109,17 @@ final class Divergence {
         return state.record().retention().hasExpired(birthMillis, wallMillis + EXPIRY_SLACK_MILLIS);
     }
 
-    private StandbyNote.Lost lossNote(Response.Surveyed state) {
+    StandbyNote.Lost lossNote(Response.Surveyed state) {
         ForcedRecovery own = copy.record().recovery();
-        long noted = StandbyNote.of(own) instanceof StandbyNote.Lost lost ? lost.belowPosition() : -1;
+        StandbyNote.Lost noted = StandbyNote.of(own) instanceof StandbyNote.Lost lost ? lost : null;
         // Only a stream that has stopped leaves a recovery unrecorded. One that goes on may meet another.
-        boolean hasStopped = noted >= 0 && own.unconfirmedCut() == 0;
+        boolean hasStopped = noted != null && own.unconfirmedCut() == 0;
         boolean isNews = !isRecorded(state) && !hasStopped;
-        long theirFirst = Math.min(state.record().retention().firstPosition(), StandbyNote.MAX_POSITION);
-        return new StandbyNote.Lost(isNews ? theirFirst : Math.max(0, noted));
+        if (!isNews) {
+            return noted != null ? noted : new StandbyNote.Lost(0, false);
+        }
+        Retention theirs = state.record().retention();
+        long theirFirst = Math.min(theirs.firstPosition(), StandbyNote.MAX_POSITION);
+        return new StandbyNote.Lost(theirFirst, theirs.truncatedBelow() >= theirFirst);
     }
 }

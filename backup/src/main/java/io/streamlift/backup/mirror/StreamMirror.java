@@ -337,10 +337,9 @@ final class StreamMirror {
             // Only the mirror that has noted a skip imports under it, and only in that epoch.
             return copy.remember(standby(), new StandbyNote.Skip(step.position()).on(recovery));
         }
-        long lostBelow = divergence.lostBelow(state);
         // A skip that is left does no harm, and is not worth an epoch.
-        StandbyNote note = lostBelow > 0
-                ? new StandbyNote.Lost(lostBelow)
+        StandbyNote note = divergence.lostBelow(state) > 0
+                ? divergence.lossNote(state)
                 : copy.note() instanceof StandbyNote.Skip || isInGap(state) ? copy.note() : new StandbyNote.None();
         return note.on(recovery).equals(own) ? completedFuture(true) : copy.remember(standby(), note.on(recovery));
     }

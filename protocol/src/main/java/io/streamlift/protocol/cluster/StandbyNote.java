@@ -8,7 +8,7 @@ import io.streamlift.protocol.stream.GoneIds;
  */
 public sealed interface StandbyNote {
     /** A note has no room for a later position. */
-    long MAX_POSITION = 1L << 60;
+    long MAX_POSITION = 1L << 59;
 
     /** Why a stream that {@link #isInGap} cannot be read. */
     String IN_GAP = "the mirror has deleted its old events, as the source had, but has yet to bring the later ones";
@@ -21,8 +21,12 @@ public sealed interface StandbyNote {
      */
     record Skip(long firstPosition) implements StandbyNote {}
 
-    /** The source's first position when its forced recovery was first seen. The recovery may have lost the events below it. */
-    record Lost(long belowPosition) implements StandbyNote {}
+    /**
+     * The source's first position when its forced recovery was first seen. The recovery may have lost the events below it.
+     *
+     * @param passedForTruncated whether the source's record then had all those as truncated, as after a recovery below the fifth version
+     */
+    record Lost(long belowPosition, boolean passedForTruncated) implements StandbyNote {}
 
     /**
      * A mirror is filling a gap that one import cannot span. The stream shows no event meanwhile, although its source has some, so it must not
@@ -41,10 +45,10 @@ public sealed interface StandbyNote {
             return new None();
         }
         long code = ForcedRecovery.STANDBY_CUT - 1 - recovery.source();
-        if (code / 2 > MAX_POSITION) {
-            return code % 2 == 0 ? new Filling() : new Shortening();
+        if (code % 4 == 3) {
+            return code == 3 ? new Filling() : new Shortening();
         }
-        return code % 2 == 0 ? new Skip(code / 2) : new Lost(code / 2);
+        return code % 4 == 0 ? new Skip(code / 4) : new Lost(code / 4, code % 4 == 2);
     }
 
     /** The mirror's last restore, with its note, as it can take the place of any forced recoveries that the standby has had since. */
@@ -67,15 +71,16 @@ public sealed interface StandbyNote {
 
     /** The standby's restore with this note in place of any other. */
     default ForcedRecovery on(ForcedRecovery restore) {
+        // The lowest two bits give the kind, and the others its position, or which of the kinds that have none.
         long code = -1;
         if (this instanceof Skip skip) {
-            code = 2 * skip.firstPosition();
+            code = 4 * skip.firstPosition();
         } else if (this instanceof Lost lost) {
-            code = 2 * lost.belowPosition() + 1;
+            code = 4 * lost.belowPosition() + (lost.passedForTruncated() ? 2 : 1);
         } else if (this instanceof Filling) {
-            code = 2 * (MAX_POSITION + 1);
+            code = 3;
         } else if (this instanceof Shortening) {
-            code = 2 * (MAX_POSITION + 1) + 1;
+            code = 7;
         }
         return new ForcedRecovery(
                 restore.epoch(),

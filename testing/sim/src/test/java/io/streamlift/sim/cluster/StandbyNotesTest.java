@@ -84,17 +84,18 @@ class StandbyNotesTest {
         assertThat(clusters.report().count(true)).isOne();
     }
 
-    @Test
-    void eventsThatTheSourceHasLostGoOnceItTruncatesThem() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void eventsThatTheSourceHasLostGoOnceItTruncatesThem(int before) {
         SimStream stream = clusters.source.createStreamOn("d");
         stream.appendAndAwaitAck("first", "second", "third");
         follow();
         loseAllThree(stream);
 
-        retain(clusters.source, stream.name(), new RetentionChange(2, null, false));
+        retain(clusters.source, stream.name(), new RetentionChange(before, null, false));
         clusters.awaitCaughtUp();
 
-        assertThat(shown(stream.name())).map(StoredEvent::position).containsExactly(2L);
+        assertThat(shown(stream.name())).hasSize(3 - before).allMatch(event -> event.position() == 2);
     }
 
     @Test
