@@ -8,8 +8,8 @@ public final class QuotaUser {
     /** Long enough to ask again and to reopen a subscription. */
     private static final long HEAD_START_NANOS = 1_000_000_000;
 
-    /** Once it has been sent so much, it must be passed over again. */
-    private static final long TURN_BYTES = 64 << 10;
+    /** The most that it may send early. With more, a crowd of answers that are far behind would keep the quiet ones waiting. */
+    private static final long TURN_BYTES = 16 << 10;
 
     private static final long NOT_WAITING = -1;
 
@@ -21,8 +21,8 @@ public final class QuotaUser {
         this.quota = quota;
     }
 
-    /** For how long it must send nothing, or 0. */
-    public long pauseNanos() {
+    /** For how long it must wait to send so many bytes, or 0. */
+    public long pauseNanos(long bytes) {
         long pauseNanos = quota.pauseNanos();
         if (pauseNanos == 0) {
             return 0;
@@ -31,7 +31,7 @@ public final class QuotaUser {
             waitingSincePause = quota.timesPaused();
             turnBytes = 0;
         }
-        return waitingSincePause == quota.timesPaused() ? pauseNanos : Math.max(0, pauseNanos - HEAD_START_NANOS);
+        return waitingSincePause == quota.timesPaused() || bytes > TURN_BYTES ? pauseNanos : Math.max(0, pauseNanos - HEAD_START_NANOS);
     }
 
     public void sent(long bytes) {

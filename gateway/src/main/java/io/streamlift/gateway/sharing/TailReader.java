@@ -115,7 +115,7 @@ public final class TailReader {
         if (backlogBytes.get() >= (turnIsOver ? lowWaterBytes() : maxBacklogBytes)) {
             return false;
         }
-        if (isOverQuota()) {
+        if (isOverQuota(batch.sizeBytes())) {
             return false;
         }
         if (!memory.hold(batch.charge)) {
@@ -191,23 +191,23 @@ public final class TailReader {
     }
 
     /** If so, no tail starts for a while. A limit may be raised meanwhile, so that is never long. */
-    private boolean isOverQuota() {
-        long pauseMillis = Math.ceilDiv(quota.pauseNanos(), 1_000_000);
+    private boolean isOverQuota(long bytes) {
+        long pauseMillis = Math.ceilDiv(quota.pauseNanos(bytes), 1_000_000);
         if (pauseMillis > 0 && !awaitsQuota) {
             awaitsQuota = true;
             CompletableFuture.delayedExecutor(
                             Math.clamp(pauseMillis, LEAST_PAUSE_MILLIS, ROUND_MILLIS),
                             TimeUnit.MILLISECONDS,
                             Runnable::run)
-                    .execute(this::askQuotaAgain);
+                    .execute(() -> askQuotaAgain(bytes));
         }
         return pauseMillis > 0;
     }
 
-    private void askQuotaAgain() {
+    private void askQuotaAgain(long bytes) {
         synchronized (all) {
             awaitsQuota = false;
-            if (!stopped && !isOverQuota()) {
+            if (!stopped && !isOverQuota(bytes)) {
                 startWaiting();
             }
         }

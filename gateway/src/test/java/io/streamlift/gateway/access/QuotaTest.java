@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,30 +36,34 @@ class QuotaTest {
     }
 
     @Test
-    void answersThatAskSeldomGetTheirTurnsBesideATailThatTakesEachByteAtOnce() {
+    void aQuietAnswerIsServedBesideATailThatTakesEachByteAtOnceAndACrowdThatIsFarBehind() {
         int perSecond = 100_000;
         int batchBytes = 128 << 10;
         Quota quota = token(new TokenLimits(TokenLimits.UNLIMITED, perSecond, 1));
-        List<QuotaUser> users = List.of(new QuotaUser(quota), new QuotaUser(quota), new QuotaUser(quota));
-        int[] turns = new int[users.size()];
+        List<QuotaUser> crowd = Stream.generate(() -> new QuotaUser(quota)).limit(100).toList();
+        QuotaUser quiet = new QuotaUser(quota);
+        int quietTurns = 0;
         long sentBytes = 0;
         for (int elapsed = 0; elapsed < 60_000; elapsed++) {
             while (quota.pauseNanos() == 0) {
                 quota.sent(batchBytes);
                 sentBytes += batchBytes;
             }
-            for (int user = 0; elapsed % 500 == 0 && user < users.size(); user++) {
-                if (users.get(user).pauseNanos() == 0) {
-                    users.get(user).sent(batchBytes);
+            for (QuotaUser user : elapsed % 100 == 0 ? crowd : List.<QuotaUser>of()) {
+                if (user.pauseNanos(batchBytes) == 0) {
+                    user.sent(batchBytes);
                     sentBytes += batchBytes;
-                    turns[user]++;
                 }
+            }
+            if (elapsed % 500 == 0 && quiet.pauseNanos(100) == 0) {
+                quiet.sent(100);
+                quietTurns++;
             }
             run(1);
         }
 
-        assertThat(Arrays.stream(turns).min().orElseThrow()).isGreaterThanOrEqualTo(5);
-        assertThat(sentBytes).isLessThanOrEqualTo(62L * perSecond + batchBytes);
+        assertThat(quietTurns).isGreaterThanOrEqualTo(60);
+        assertThat(sentBytes).isLessThanOrEqualTo(61L * perSecond + batchBytes);
     }
 
     @ParameterizedTest

@@ -24,6 +24,9 @@ final class Tails implements Subscription.Source {
     /** A tail has one read out at a time, and each takes a few turns of the loop. So one that is far behind needs large ones. */
     private static final int CATCH_UP_BYTES = 512 << 10;
 
+    /** What a tail that was passed over gets. With more, a crowd of those that are far behind would keep the quiet ones waiting. */
+    private static final int OVERFILL_BYTES = 16 << 10;
+
     /** As long as a client waits for a page. */
     private static final long READ_PATIENCE_MILLIS = 3_000;
 
@@ -354,7 +357,7 @@ final class Tails implements Subscription.Source {
         if (subscription.next() >= committed) {
             return;
         }
-        int maxBytes = (int) Math.min(mostBytes, subscription.roomBytes());
+        int maxBytes = (int) Math.min(subscription.isWritable() ? mostBytes : OVERFILL_BYTES, subscription.roomBytes());
         read(subscription, subscription.next(), committed, maxBytes, () -> canTake(subscription), events -> {
             if (subscription.next() >= replica.log().floor()) {
                 if (events.count() == 0) {

@@ -159,7 +159,7 @@ final class SseWorker {
 
     private void sendWhatTheLimitAllows() {
         while (!unsent.isEmpty()) {
-            long pauseNanos = quota.pauseNanos();
+            long pauseNanos = quota.pauseNanos(unsent.element().text().json().length);
             if (pauseNanos > 0) {
                 var _ = channel.eventLoop().schedule(this::sendWhatTheLimitAllows, pauseNanos, TimeUnit.NANOSECONDS);
                 return;
