@@ -1,6 +1,6 @@
 """flood.py URL TOKEN CONNECTIONS
 
-Sends batches of 500 small appends on so many connections, each as soon as the last is answered, until it is killed.
+Sends batches of 100 small appends on so many connections, each as soon as the last is answered, until it is killed.
 """
 import http.client
 import json
@@ -11,7 +11,7 @@ import threading
 from urllib.parse import urlsplit
 
 url, token, connections = urlsplit(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-body = json.dumps({"appends": [{"stream": f"loud/{index}", "events": [{"data": 1}]} for index in range(500)]})
+body = json.dumps({"appends": [{"stream": f"loud/{index}", "events": [{"data": 1}]} for index in range(100)]})
 tls = ssl.create_default_context(cafile=os.environ["CURL_CA_BUNDLE"])
 
 
