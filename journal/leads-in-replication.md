@@ -11,3 +11,5 @@ These had been noted by reading, or had been left open.
 | A second truncation during a long copy is refused. | It stays open, and no fix was built. To keep its copy, a sync node must know that the epochs between two plans changed only the retention. That takes a new field in the record, and a change to the rule that guards against forced recoveries and old disks. |
 | A leader that a promotion leaves out hands over to the first live member, caught up or not. | By reading, its own promotion waits until every new member has caught up. After any other, a member that is far behind yields once. |
 | A recovery of one stream ends a vouch's effect on others. | It was not tried. |
+| Racing writers wait for seconds after a majority returns. | We found no cause in replication, but did not trace it. The workload ran on eight cores, three times each in turn with 459d803ac. The slowest append after the return took 20.3, 16.7 and 8.9 s before, and 11.9, 11.6 and 9.9 s after. Up to 4.4% was stolen, and the load's lag p99 was 2 to 35 ms, so that shows no change. In the quietest pair, most of an append's time in its leader was spent before it was written. |
+| Seed 3204324 calls a node proven while one of its replicas waits for two peers. | It is open. It comes under a second after a vouch that followed two forced retirements, at factor 5. |

@@ -9,7 +9,7 @@
 1. The sender had the erasure, but had crashed and did not know yet that it was committed. It cannot wait to find out, since that takes the receiver's acknowledgement.
 2. The sender had been deposed during a pause, and lacked the erasure. That takes five replicas, or a move.
 
-**Fix.** In the first case the sender says so with the piece, and the receiver takes its time back, as it does for deleted events. A wipe that is under way cannot undo that, since its evidence may be older. In the second case the leader first confirms its ballot with a round, unless it has done so in the last 8 s.
+**Fix.** In the first case the sender says so with the piece, and the receiver takes its time back, as it does for deleted events. A wipe that is under way cannot undo that, since its evidence may be older. In the second case the leader first confirms its ballot with a round, unless it has done so in the last 8 s. If the round itself takes longer, it sends the piece with the warning. That last rule came from a review, and has no test.
 
 | Option | Verdict |
 |---|---|

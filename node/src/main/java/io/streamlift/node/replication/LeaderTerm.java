@@ -76,6 +76,7 @@ public final class LeaderTerm implements Commits.Log {
 
     private long freshRound;
     private long freshRoundMillis;
+    private long freshRoundEndedMillis = Long.MIN_VALUE;
 
     private boolean pumpDeferred;
     private boolean syncIsUrgent;
@@ -248,6 +249,10 @@ public final class LeaderTerm implements Commits.Log {
         return confirmedMillis > shard.nowMillis() - FRESH_MILLIS;
     }
 
+    boolean hasJustEndedFreshRound() {
+        return freshRoundEndedMillis > shard.nowMillis() - FRESH_MILLIS;
+    }
+
     /** Begins a round for {@link #isFreshlyConfirmed}, unless one is under way. */
     void confirmAfresh() {
         if (freshRound == 0) {
@@ -320,6 +325,7 @@ public final class LeaderTerm implements Commits.Log {
             if (freshRound != 0 && hasConfirmed(freshRound)) {
                 freshRound = 0;
                 confirmedMillis = freshRoundMillis;
+                freshRoundEndedMillis = shard.nowMillis();
                 pumpSoon();
             }
         }

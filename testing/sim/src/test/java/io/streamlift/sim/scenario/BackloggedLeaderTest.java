@@ -10,6 +10,7 @@ import io.streamlift.sim.cluster.SimClient;
 import io.streamlift.sim.cluster.SimNode;
 import io.streamlift.sim.cluster.SimStream;
 import io.streamlift.sim.cluster.SimulatedCluster;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,30 @@ class BackloggedLeaderTest {
         gatherBacklog();
 
         assertThatAppendsArePrompt();
+    }
+
+    /** Clients ask that member first. It must be let stand, since that is how the stream gets to the last one. */
+    @Test
+    void itDoesNotAnswerAMemberThatIsFarBehind() {
+        SimStream stream = replicated.getFirst();
+        SimNode nextInLine = cluster.machineOf(stream.record().quorum().get(1));
+        SimNode last = cluster.machineOf(stream.record().quorum().get(2));
+        cluster.cut(a.endpoint(), nextInLine.endpoint());
+        cluster.runFor(ofSeconds(2));
+        for (int i = 0; i < 3; i++) {
+            stream.appendAndAwaitAck(Collections.nCopies(1_000, "x".repeat(100)).toArray(String[]::new));
+        }
+        a.disk().slowTo(ofMillis(150), ofMillis(150));
+        var _ = new Traffic(cluster, bulky.getFirst(), ofMillis(20));
+        cluster.runFor(ofSeconds(5));
+
+        for (int i = 0; i < 5; i++) {
+            var _ = nextInLine.door().append(stream, stream.prepare(Request.ANY_POSITION, "during"), true);
+            cluster.runFor(ofMillis(700));
+        }
+
+        assertThat(nextInLine.stats().get("elections_yielded_total")).isPositive();
+        assertThat(stream.inspectOn(last.name()).leading()).isTrue();
     }
 
     private void gatherBacklog() {
