@@ -31,7 +31,9 @@ public final class QuotaUser {
             waitingSincePause = quota.timesPaused();
             turnBytes = 0;
         }
-        return waitingSincePause == quota.timesPaused() || bytes > TURN_BYTES ? pauseNanos : Math.max(0, pauseNanos - HEAD_START_NANOS);
+        return waitingSincePause == quota.timesPaused() || bytes > TURN_BYTES
+                ? pauseNanos
+                : Math.max(0, pauseNanos - HEAD_START_NANOS);
     }
 
     public void sent(long bytes) {

@@ -34,6 +34,9 @@ public final class Turns {
 
     private static final long FIRST_EVENT_BYTES = 1 << 10;
 
+    /** However low a limit is, a few reads that wait for a dead node must not hold up the rest. */
+    private static final int LEAST_READS_TOGETHER = 6;
+
     private final Quota quota;
     private final Turn free = new Turn(0, 0);
     private final CompletableFuture<Turn> atOnce = CompletableFuture.completedFuture(free);
@@ -98,12 +101,13 @@ public final class Turns {
 
     /**
      * Pages are charged afterwards, and earlier ones say little of the next. So under a limit of bytes a read takes so much room that
-     * those which run together come to about a second's allowance if all their pages are full.
+     * those which run together come to about a second's allowance if all their pages are full, or to a few pages.
      */
     private long roomForTheLimit(int events) {
         long fullBytes = Math.min(Limits.PAGE_BYTES, events * Math.max(eventBytes, FIRST_EVENT_BYTES));
         return quota.limitsBytes() && fullBytes >= LARGE_BYTES
-                ? (long) (fullBytes * Math.min(1, roomBytes / (double) quota.bytesPerSecond()))
+                ? Math.min(roomBytes / LEAST_READS_TOGETHER, (long)
+                        (fullBytes * Math.min(1, roomBytes / (double) quota.bytesPerSecond())))
                 : 0;
     }
 

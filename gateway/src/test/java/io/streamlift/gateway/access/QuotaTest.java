@@ -7,7 +7,6 @@ import io.streamlift.protocol.access.TokenLimits;
 import io.streamlift.protocol.client.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -40,7 +39,8 @@ class QuotaTest {
         int perSecond = 100_000;
         int batchBytes = 128 << 10;
         Quota quota = token(new TokenLimits(TokenLimits.UNLIMITED, perSecond, 1));
-        List<QuotaUser> crowd = Stream.generate(() -> new QuotaUser(quota)).limit(100).toList();
+        List<QuotaUser> crowd =
+                Stream.generate(() -> new QuotaUser(quota)).limit(100).toList();
         QuotaUser quiet = new QuotaUser(quota);
         int quietTurns = 0;
         long sentBytes = 0;
@@ -186,7 +186,7 @@ class QuotaTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100000,1", "1000000000,24"})
+    @CsvSource({"100000,6", "1000000000,24"})
     void afterSmallPagesOnlyAsManyLongReadsRunAtOnceAsTheLimitOfBytesAllows(int rate, int atOnce) {
         Quota reader = token(new TokenLimits(0, rate, 1));
         IntStream.range(0, 100).forEach(_ -> reader.turns().pageSent(1, 20));
