@@ -134,17 +134,21 @@ class HeirsTest {
         SimStream stream = createWithSmallLastMember();
         SimNode small = cluster.node("c");
         SimStream own = cluster.createStreamOn("c");
-        storeSmallAppends(own, 17_000);
-        storeSmallAppends(stream, 17_000);
+        storeSmallAppends(own, 22_000);
+        storeSmallAppends(stream, 22_000);
         cluster.runFor(ofSeconds(1));
         Traffic traffic = write(own);
         long ownBytes = count(small, "id_bytes");
         long refused = count(small, "requests_overloaded_total");
+        small.disk().slowReadsTo(ofMillis(2));
 
         cluster.node("a").stop();
         cluster.runUntil(() -> count(small, "id_bytes") > ownBytes + (1 << 20));
         cluster.runFor(ofSeconds(3));
 
+        assertThat(stream.inspectOn("b").leading())
+                .as("it has been passed over")
+                .isTrue();
         assertThat(count(small, "requests_overloaded_total")).isEqualTo(refused);
         traffic.finishWithNothingLost();
     }
