@@ -6,7 +6,7 @@
 
 **Cause.** A tail names its position, so the stream's cut can judge it. A group starts anew on the standby with no positions, and no notice there names a cut. A stream that the standby lacks has no notice at all.
 
-**Fix.** Unless the promotion is seen to lose nothing, it marks the stream of each group's note as restored (`GroupsAhead`). The group then gets `fell_behind` once for each partition, which has it rebuild its data. A promotion is seen to lose nothing if a running mirror reports, within five seconds, that it has all that the source had when the command began. The manual's first step has ended all writing by then.
+**Fix.** An inherited group gets `fell_behind` once for each partition, which has it rebuild its data, unless a promotion was seen to lose nothing and has marked its note (`GroupsAhead`). A promotion is seen to lose nothing if a running mirror reports, within five seconds, that it has all that the source had when the command began. The manual's first step has ended all writing by then.
 
 | option | verdict |
 |---|---|
@@ -15,8 +15,10 @@
 | Tell every group after every promotion | A planned switch that loses nothing would rebuild every index. |
 | Append another note | A full standby could not be promoted, and a late mirror could append after it. |
 
-**Cost.** After a disaster every inherited group rebuilds its data, even one that was not ahead, since nobody can tell. So does one after a promotion that was interrupted and run again. A promotion of a standby with such groups may begin up to five seconds later.
+**Found in the fix.** The first version marked the notes of a promotion that may lose events. An outside test showed that a worker which reached the standby before the promotion took its note unmarked, and was never told. So the mark now says the opposite, and a missing one is safe.
 
-**What stays.** [A group that the mirror never saw](lagging-group-is-not-told-after-a-promotion.md) has no note to mark.
+**Cost.** After a disaster every inherited group rebuilds its data, even one that was not ahead, since nobody can tell. So does one whose worker starts before the promotion. A promotion of a standby with such groups may begin up to five seconds later.
 
-**Tests.** `InheritedGroupTest.aGroupThatMayBeAheadOfTheStandbyIsTold`. `aGroupIsNotToldOfExpiredNewsThatItHadHandled` shows that a planned switch tells nothing.
+**What stays.** [A group that the mirror never saw](lagging-group-is-not-told-after-a-promotion.md) has no note.
+
+**Tests.** `InheritedGroupTest.aGroupThatMayBeAheadOfTheStandbyIsTold` and `soIsOneThatJoinsBeforeThePromotion`. `aGroupIsNotToldOfExpiredNewsThatItHadHandled` shows that a planned switch tells nothing.

@@ -4,18 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.streamlift.feed.core.Driver;
 import io.streamlift.feed.core.Inheritance;
-import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.mirror.MirrorReport;
 import io.streamlift.protocol.registry.StreamEntry;
-import io.streamlift.protocol.stream.StreamName;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * P12: a group of the source's feed may have handled events and deletions that the standby lacks, in streams that nobody can name. So unless
- * a promotion is seen to lose nothing, it marks the stream of each {@link Inheritance} as restored, and the group is told to rebuild its data.
- * The mark is in the record, so it needs no room on a disk, and no late mirror can take it back.
+ * P12: a group of the source's feed may have handled events and deletions that the standby lacks, in streams that nobody can name. So it is
+ * told to rebuild its data, unless a promotion has been seen to lose nothing and has marked its note as {@link Inheritance#WHOLE}. The mark
+ * is in the record, so it needs no room on a disk.
  */
 final class GroupsAhead {
     private static final int NOTES_AT_ONCE = 64;
@@ -44,8 +42,8 @@ final class GroupsAhead {
                 .thenAccept(hasCaughtUp -> losesNothing = hasCaughtUp);
     }
 
-    CompletableFuture<Boolean> tell(Promotion.Listener listener) {
-        if (losesNothing) {
+    CompletableFuture<Boolean> markIfWhole() {
+        if (!losesNothing) {
             return completedFuture(true);
         }
         return new Walk(
@@ -54,8 +52,7 @@ final class GroupsAhead {
                         after -> standby.list(NOTES_PREFIX, after)
                                 .thenApply(page -> new Walk.Page(
                                         page.streams().stream()
-                                                .<Supplier<CompletableFuture<?>>>map(
-                                                        note -> () -> markOrName(note, listener))
+                                                .<Supplier<CompletableFuture<?>>>map(note -> () -> mark(note))
                                                 .toList(),
                                         page.resumeAfter())))
                 .run();
@@ -79,23 +76,10 @@ final class GroupsAhead {
         });
     }
 
-    /** The survey makes the note's leader learn of the mark. */
-    private CompletableFuture<?> markOrName(StreamEntry note, Promotion.Listener listener) {
-        StreamName stream = note.stream();
-        if (note.record().retention().deleted()) {
-            return completedFuture(null);
-        }
-        return standby.recordRestore(stream, note.record().epoch(), ForcedRecovery.NONE.restoredInPlace())
-                .thenCompose(record -> standby.survey(stream, record.epoch()))
-                .handle((state, failure) -> {
-                    if (failure != null) {
-                        listener.failed(
-                                stream,
-                                String.valueOf(MirrorException.causeOf(failure).getMessage()));
-                    } else if (state.record().recovery().epoch() == 0) {
-                        listener.failed(stream, "its record has changed meanwhile");
-                    }
-                    return true;
-                });
+    /** The survey makes the note's leader learn of the mark. If either fails, that group is only told needlessly. */
+    private CompletableFuture<?> mark(StreamEntry note) {
+        return standby.recordRestore(note.stream(), note.record().epoch(), Inheritance.WHOLE)
+                .thenCompose(record -> standby.survey(note.stream(), record.epoch()))
+                .handle((_, _) -> true);
     }
 }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * repeated after any step.
  *
  * <pre>
- *   report PROMOTING -> mark the prefix and the groups as restored -> open the mark -> open each stream at its end -> report PROMOTED
+ *   report PROMOTING -> mark the prefix as restored, and the groups -> open the mark -> open each stream at its end -> report PROMOTED
  * </pre>
  *
  * <p>Once the mark is open, the registry creates no stream for a mirror. So the listing after that has every stream that one could change.
@@ -86,7 +86,7 @@ public final class Promotion {
         // The source may have had streams that the standby lacks. A recovery of the mark may have opened it without
         // this.
         return standby.ask(new AdminRequest.MarkRestored(prefix), RegistryReply.Done.class)
-                .thenCompose(_ -> groups.tell(listener))
+                .thenCompose(_ -> groups.markIfWhole())
                 .thenCompose(_ -> openMark())
                 .thenCompose(_ -> new Walk(STREAMS_AT_ONCE, null, after -> pageAfter(after, listener)).run());
     }

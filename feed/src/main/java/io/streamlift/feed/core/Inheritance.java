@@ -1,5 +1,6 @@
 package io.streamlift.feed.core;
 
+import io.streamlift.protocol.cluster.ForcedRecovery;
 import io.streamlift.protocol.feed.FeedSetting;
 import io.streamlift.protocol.stream.Event;
 import io.streamlift.protocol.stream.StreamName;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *     empty if the mirror has yet to see that
  */
 public record Inheritance(long feed, List<Long> handledBelow) {
+    /** What a promotion that loses nothing puts in the record of the note's stream. Without it, the group may be ahead of this cluster. */
+    public static final ForcedRecovery WHOLE = ForcedRecovery.NONE.restoredInPlace();
+
     static final String TAKEN_TYPE = "taken";
 
     private static final String TYPE = "inheritance";
@@ -39,7 +43,7 @@ public record Inheritance(long feed, List<Long> handledBelow) {
         return GroupRecord.streamOf(FeedSetting.NEVER, group);
     }
 
-    /** Null if there is none to act on. One that cannot be read names no feed, and nor does one that a promotion has marked as restored. */
+    /** Null if there is none to act on. One that cannot be read names no feed, and nor does one that lacks the mark {@link #WHOLE}. */
     static @Nullable Inheritance of(StreamEnd seen) {
         Event last = seen.last();
         if (last == null) {
@@ -49,7 +53,7 @@ public record Inheritance(long feed, List<Long> handledBelow) {
             return null;
         }
         try {
-            return seen.isRestored() || seen.isRecovered() ? new Inheritance(0) : read(new WireReader(last.data()));
+            return seen.isMarkedWhole() ? read(new WireReader(last.data())) : new Inheritance(0);
         } catch (MalformedException e) {
             return new Inheritance(0);
         }

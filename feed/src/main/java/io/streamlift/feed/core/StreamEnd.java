@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param position the one that the next event takes
  * @param last null if the stream has never had an event, or has lost them all
  * @param isRecovered whether it is known to have been recovered by force
- * @param isRestored whether it is known to have been marked as restored
+ * @param isMarkedWhole whether it is known to have the mark {@link Inheritance#WHOLE}
  */
-record StreamEnd(long position, @Nullable Event last, boolean isRecovered, boolean isRestored) {
+record StreamEnd(long position, @Nullable Event last, boolean isRecovered, boolean isMarkedWhole) {
     static final long TIMEOUT_MILLIS = 3_000;
 
     /** Looks at the stream's record, and then at its last event. */
@@ -27,13 +27,13 @@ record StreamEnd(long position, @Nullable Event last, boolean isRecovered, boole
                 .retain(stream, Request.ANY_POSITION, RetentionChange.NONE, TIMEOUT_MILLIS, driver.guarded(answer -> {
                     if (answer instanceof Response.Retained kept) {
                         boolean isRecovered = kept.record().recovery().epoch() > PartitionReader.FIRST_EPOCH;
-                        boolean isRestored = kept.record().recovery().isRestore();
+                        boolean isMarkedWhole = kept.record().recovery().equals(Inheritance.WHOLE);
                         if (kept.firstPosition() == kept.nextPosition()) {
-                            done.accept(new StreamEnd(kept.nextPosition(), null, isRecovered, isRestored));
+                            done.accept(new StreamEnd(kept.nextPosition(), null, isRecovered, isMarkedWhole));
                         } else {
                             Runnable expired =
                                     () -> failed.accept(Failures.of(ErrorCode.REFUSED, stream + " is changing"));
-                            readLast(driver, stream, isRecovered, isRestored, done, expired, failed);
+                            readLast(driver, stream, isRecovered, isMarkedWhole, done, expired, failed);
                         }
                     } else {
                         failed.accept((Response.Failure) answer);
@@ -50,14 +50,14 @@ record StreamEnd(long position, @Nullable Event last, boolean isRecovered, boole
             Driver driver,
             StreamName stream,
             boolean isRecovered,
-            boolean isRestored,
+            boolean isMarkedWhole,
             Consumer<StreamEnd> done,
             Runnable ifEmpty,
             Consumer<Response.Failure> failed) {
         driver.client().read(stream, Request.END, 1, true, Integer.MAX_VALUE, TIMEOUT_MILLIS, driver.guarded(answer -> {
             if (answer instanceof Response.Page page && page.events().count() > 0) {
                 Event last = page.events().toEvents(page.firstPosition()).get(0).event();
-                done.accept(new StreamEnd(page.firstPosition() + 1, last, isRecovered, isRestored));
+                done.accept(new StreamEnd(page.firstPosition() + 1, last, isRecovered, isMarkedWhole));
             } else if (answer instanceof Response.Failure failure && failure.code() != ErrorCode.NO_SUCH_STREAM) {
                 failed.accept(failure);
             } else {

@@ -80,6 +80,18 @@ class InheritedGroupTest {
         assertThat(items).containsOnlyOnce(new FeedItem.FellBehind(0));
     }
 
+    @Test
+    void soIsOneThatJoinsBeforeThePromotion() {
+        mirror.kill();
+        stream.appendAndAwaitAck("handled, and lost with the source");
+        clusters.world.runFor(ofSeconds(2));
+
+        feed.addWorker();
+        clusters.world.runFor(ofSeconds(10));
+
+        assertThat(items).containsOnlyOnce(new FeedItem.FellBehind(0));
+    }
+
     private void leaveAnEventUnhandled() {
         clusters.feed.workers().removeFirst().kill();
         stream.appendAndAwaitAck("unhandled");

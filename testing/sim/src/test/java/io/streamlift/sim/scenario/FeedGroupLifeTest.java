@@ -19,6 +19,7 @@ import io.streamlift.protocol.client.ErrorCode;
 import io.streamlift.protocol.client.Request;
 import io.streamlift.protocol.client.Response;
 import io.streamlift.protocol.feed.Notice;
+import io.streamlift.protocol.registry.AdminRequest;
 import io.streamlift.protocol.registry.Selection;
 import io.streamlift.protocol.registry.WaveSpec;
 import io.streamlift.protocol.stream.Event;
@@ -383,6 +384,10 @@ class FeedGroupLifeTest {
     void anInheritedGroupGetsWhatTheFeedHasKeptForIt() {
         SimFeed feed = enable(1, ofDays(1));
         feed.write(Inheritance.streamOf(GROUP), new Inheritance(feed.setting().id()).toEvent(nextId()));
+        StreamName note = Inheritance.streamOf(GROUP);
+        int epoch = cluster.stream(note).record().epoch();
+        cluster.registry().administer(new AdminRequest.RecordRestore(note, epoch, Inheritance.WHOLE));
+        cluster.client().callUnchecked((core, to) -> core.survey(note, epoch + 1, 5_000, to));
         stream.appendAndAwaitAck("mirrored");
         cluster.runFor(ofSeconds(2));
 
