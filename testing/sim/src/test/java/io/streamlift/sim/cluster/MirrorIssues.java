@@ -40,6 +40,42 @@ class MirrorIssues {
     }
 
     @Test
+    void aPlannedSwitchTellsAGroupOfARecoveryThatItWasOwed() {
+        SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofHours(1)));
+        List<FeedItem> items = new ArrayList<>();
+        feed.onHandled(items::add);
+        clusters.standby.runUntil(feed::isActive);
+        feed.addCollector();
+        clusters.feed.addWorker();
+        clusters.source.runUntil(clusters.feed::hasGroup);
+        SimStream stream = clusters.source.createStreamOn("d");
+        stream.appendAndAwaitAck("kept");
+        MirrorProcess mirror = clusters.newProcess();
+        var _ = mirror.mirror("");
+        clusters.awaitCaughtUp();
+        mirror.kill();
+        SimNode owner = clusters.source.node("d");
+        var earlier = owner.backUp();
+        stream.appendAndAwaitAck("handled, and then lost");
+        clusters.world.runFor(ofMinutes(1));
+        clusters.feed.workers().removeFirst().kill();
+        owner.restore(earlier);
+        owner.crash();
+        owner.retire();
+        clusters.source.heal();
+        clusters.world.runFor(ofMinutes(1));
+        stream.salvageOnto("a", requireNonNull(owner.oldDisks().getLast().copyOf(stream, 1 << 10)));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        assumeTrue(clusters.standby.await(clusters.newProcess().promote(false)));
+
+        feed.addWorker();
+        clusters.world.runFor(ofMinutes(1));
+
+        assertThat(items).anyMatch(item -> item instanceof FeedItem.Recovered || item instanceof FeedItem.FellBehind);
+    }
+
+    @Test
     void aGroupThatWasMadeAfterTheMirrorHadDiedMissesNothing() {
         SimFeed feed = requireNonNull(SimFeed.enable(clusters.standby, 1, ofHours(1)));
         List<FeedItem> items = new ArrayList<>();
