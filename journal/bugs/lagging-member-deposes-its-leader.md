@@ -11,7 +11,7 @@
 1. The stream's leader was demoted, so clients asked the returned member first. A node is fit two seconds after its start, and this one had 44 s of the stream yet to copy. The pre-vote did not ask how far a candidate's log goes, so the third member granted it. The election deposed the leader, found that the candidate was far behind, and gave the stream back. The next append began that again. Each round redirected the appends that were in flight, and restarted the copy. After four redirects an append waits for its client's retry budget, so 22,000 piled up, stored and not acknowledged.
 2. When the member had at last caught up, those retries came in no order. Each is confirmed by reading the ids of its chunk, and a leader kept only the last 32 chunks. So it served about 3,000 a second for nine seconds, with the new appends behind them.
 
-**Fix.** A pre-vote says where the candidate's log ends. A member denies one that would only yield, if the leader is only demoted. That also covers a candidate whose disk is full. A leader keeps up to 131,072 ids of the chunks that it has read, while it has memory to spare.
+**Fix.** A pre-vote says where the candidate's log ends. A member denies one that would only yield, for as long as it hears the leader. That also covers a candidate whose disk is full. A leader keeps up to 131,072 ids of the chunks that it has read, while it has memory to spare.
 
 | Option for the first cause | Verdict |
 |---|---|
@@ -21,7 +21,7 @@
 
 A slow node that refuses requests can also pass a stream to a member that is far behind. We wrote a rule against that and took it out again, since in the simulator that member gave the stream back at most once either way.
 
-**The first version froze streams.** It denied such a candidate beside any leader that was heard. An outside test, by a model, hung a leader's reads, so that it was slow and could not load the replica. Clients asked the lagging member, whose pre-vote never ended, and nobody asked the third. Streams froze in four runs of five. So beside a slow or lossy leader the candidate stands as before, and yields to a better voter (`BackloggedLeaderTest.itDoesNotAnswerAMemberThatIsFarBehind`). If that is the slow leader itself, the stream can still go back and forth.
+**The first version froze streams.** It denied such a candidate beside any leader that was heard. An outside test, by a model, hung a leader's reads, so that it was slow and could not load the replica. Clients asked the lagging member, whose pre-vote never ended, and nobody asked the third. Streams froze in four runs of five. We tried denying it only beside a leader that is demoted and nothing worse, which brought the yields back in `LaggingCandidateTest`. Now a candidate that has waited half a second for the leader's own answer stands as before, and yields to a better voter (`BackloggedLeaderTest.itDoesNotAnswerAMemberThatIsFarBehind`). A leader that always answers later than that can still have the stream go back and forth, twice a second at most. The table below is of the first version.
 
 **Measured.** Six nodes shared four busy cores. A stream took 3,000 appends a second, its preferred leader was away for 50 s, and the other two members were stopped for a quarter of the time. Each build ran once. The load lagged by at most 17 ms, and stolen time was not recorded.
 

@@ -95,9 +95,8 @@ public final class PreVoteResponder {
     }
 
     /**
-     * A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it. One that would yield would
-     * depose a demoted leader anew for each request. Beside a worse leader it may stand all the same, since that may never answer, and
-     * yielding then brings the stream to a better member.
+     * A slow leader may take seconds just to load the replica, so a fit candidate need not hear from it. One that would yield relieves
+     * nobody, and would depose the leader anew for each request.
      */
     private int lastLeaderIfLive(Replica replica, int candidate, boolean wouldYield) {
         Ballot promised = replica.state().promised();
@@ -107,7 +106,7 @@ public final class PreVoteResponder {
                 && replica.record().quorum().contains(last)
                 && shard.peers.isInBoot(last, promised.boot())
                 && (!shard.peers.health.shouldRelieve(last, candidate)
-                        || (wouldYield && shard.peers.health.isOnlyDemoted(last)));
+                        || (wouldYield && !shard.peers.health.isMissed(last)));
         return live ? last : NodeList.NOBODY;
     }
 

@@ -150,11 +150,6 @@ public final class PeerHealth {
         return verdictOn(node) == Verdict.FIT;
     }
 
-    /** Whether the node is demoted and nothing worse, so that it still answers promptly. */
-    public boolean isOnlyDemoted(int node) {
-        return verdictOn(node) == Verdict.DEMOTED;
-    }
-
     /** Whether the leader's streams would be better off with the other node. Either may be this one. */
     public boolean shouldRelieve(int leader, int other) {
         Verdict ofLeader = verdictOn(leader);

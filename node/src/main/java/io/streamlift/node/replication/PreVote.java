@@ -16,6 +16,12 @@ import java.util.Map;
 public final class PreVote {
     private static final long RESEND_MILLIS = 100;
 
+    /**
+     * Members deny a candidate that is far behind, even beside an unfit leader. If the leader itself has not answered by this time, it may
+     * never. The candidate then no longer says where its log ends, since by yielding it brings the stream to a better member.
+     */
+    private static final long LEADER_ANSWER_MILLIS = 500;
+
     /** How a canvass ends, unless its owner gives up first. */
     public interface Listener {
         /** A majority sees no live leader. {@code highest} is the highest promise among them. */
@@ -34,20 +40,23 @@ public final class PreVote {
     private final Voters voters;
     private Ballot highest = Ballot.NONE;
 
+    private final long beganMillis;
     private long askedMillis;
 
     public PreVote(LocalNode local, Replica replica, Listener listener) {
         this.local = local;
         this.replica = replica;
         this.listener = listener;
+        beganMillis = local.nowMillis();
         voters = new Voters(replica.record(), false);
         opinions.put(local.self(), NodeList.NOBODY);
     }
 
     public void ask() {
         askedMillis = local.nowMillis();
+        boolean tellsEnd = local.hasFifthVersion() && askedMillis - beganMillis < LEADER_ANSWER_MILLIS;
         var request = new StreamMessage.PreVoteRequest(
-                local.hasFifthVersion() ? replica.log().last().position() : StreamMessage.PreVoteRequest.UNTOLD);
+                tellsEnd ? replica.log().last().position() : StreamMessage.PreVoteRequest.UNTOLD);
         replica.record().quorum().stream().filter(this::isWanted).forEach(node -> local.send(node, replica, request));
         decide();
     }
