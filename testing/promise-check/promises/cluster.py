@@ -164,7 +164,7 @@ class Server(Host):
             self.control = mmap.mmap(file.fileno(), 0)
 
     def set(self, **values):
-        if "clock_seconds" in values:
+        if values.get("clock_seconds") or ("clock_seconds" in values and any(self.control[:8])):
             self.cluster.record(t="clock", who=self.name, seconds=values["clock_seconds"], t0=now())
         for name, value in values.items():
             struct.pack_into("q", self.control, 8 * CONTROLS.index(name), int(value))

@@ -1,6 +1,6 @@
 """TLS, tokens and browsers."""
-import asyncio, contextlib, ssl
-from asyncio import ensure_future, gather, sleep
+import asyncio, contextlib
+from asyncio import gather, sleep
 from cluster import launcher, now, read_head, run
 from episodes import carve_out, episode, standalone
 from load import path

@@ -1,5 +1,5 @@
 """Rolling upgrades from the last release and to the made-up one of testing/releases/next, and restarts of whole clusters of the older ones."""
-import glob, os, shutil, uuid, zipfile
+import glob, os, uuid, zipfile
 from asyncio import ensure_future, gather, sleep
 from busy import busy_aside, come_to_rest
 from cluster import find_java, launcher, sh
