@@ -75,7 +75,8 @@ final class Pass {
     /** Ends with true once each stream has been checked or is among the problems. It waits out every failure that can pass. */
     CompletableFuture<Boolean> run(SourceClock sourceClock) {
         if (isCopy) {
-            return walk.run();
+            // An outage of the source shows only against a reading from before it.
+            return sourceClock.read().handle((_, _) -> true).thenCompose(_ -> walk.run());
         }
         return ExpiryPermit.prepare(context, sourceClock)
                 .thenCompose(permit -> walk.run()

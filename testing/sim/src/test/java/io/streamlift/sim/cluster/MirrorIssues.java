@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.streamlift.client.core.RetentionChange;
+import io.streamlift.feed.core.Inheritance;
 import io.streamlift.feed.item.FeedItem;
+import io.streamlift.protocol.stream.StreamName;
 import io.streamlift.sim.known.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -73,6 +76,18 @@ class MirrorIssues {
         clusters.world.runFor(ofMinutes(1));
 
         assertThat(items).anyMatch(item -> item instanceof FeedItem.Recovered || item instanceof FeedItem.FellBehind);
+    }
+
+    /** The source was itself promoted, and no worker of the group has come since. */
+    @Test
+    void aGroupThatTheSourceHasInheritedIsPassedOn() {
+        StreamName note = Inheritance.streamOf("nightly");
+        clusters.feed.write(note, new Inheritance(0).toEvent(new UUID(1, 1)));
+        var _ = clusters.newProcess().mirror("");
+        clusters.awaitCaughtUp();
+        clusters.world.runFor(ofMinutes(1));
+
+        assertThat(clusters.standby.stream(note).record().exists()).isTrue();
     }
 
     @Test

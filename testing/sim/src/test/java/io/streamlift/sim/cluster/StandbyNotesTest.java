@@ -151,6 +151,30 @@ class StandbyNotesTest {
         assertThat(shown(stream.name())).isEmpty();
     }
 
+    @Test
+    void nothingExpiresEarlyAfterAnOutageDuringTheFirstCopy() {
+        SimStream stream = clusters.source.stream("jobs");
+        stream.appendAndAwaitAck("before");
+        limitAge(stream, 90_000);
+        for (int i = 0; i < 300; i++) {
+            clusters.source.stream("later/" + i).appendAndAwaitAck("event");
+        }
+        var _ = clusters.newProcess().mirror("");
+        clusters.standby.runUntil(
+                () -> clusters.standby.stream("later/100").record().exists());
+        clusters.source.nodes().forEach(SimNode::crash);
+        clusters.source.registry().stop();
+        clusters.world.runFor(ofSeconds(90));
+        clusters.source.heal();
+        clusters.world.runFor(ofSeconds(45));
+
+        assertThat(clusters.source
+                        .await(TwoClusters.read(clusters.source, stream.name()))
+                        .orElseThrow())
+                .hasSize(1);
+        assertThat(shown(stream.name())).hasSize(1);
+    }
+
     private void loseAllThree(SimStream stream) {
         SimNode owner = clusters.source.node("d");
         owner.crash();
