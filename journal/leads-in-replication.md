@@ -13,3 +13,4 @@ These had been noted by reading, or had been left open.
 | A recovery of one stream ends a vouch's effect on others. | It was not tried. |
 | Racing writers wait for seconds after a majority returns. | We found no cause in replication, but did not trace it. The workload ran on eight cores, three times each in turn with 459d803ac. The slowest append after the return took 20.3, 16.7 and 8.9 s before, and 11.9, 11.6 and 9.9 s after. Up to 4.4% was stolen, and the load's lag p99 was 2 to 35 ms, so that shows no change. In the quietest pair, most of an append's time in its leader was spent before it was written. |
 | Seed 3204324 calls a node proven while one of its replicas waits for two peers. | It is open. It comes under a second after a vouch that followed two forced retirements, at factor 5. |
+| Seed 3203858 has an append that is not stored on disks that are only slow. | It is open, and was not traced. It may have been the confirming round that took over 8 s, which has since been [bounded](bugs/erased-content-comes-after-a-wipe.md). |

@@ -21,7 +21,7 @@
 
 A slow node that refuses requests can also pass a stream to a member that is far behind. We wrote a rule against that and took it out again, since in the simulator that member gave the stream back at most once either way.
 
-**The first version froze streams.** It denied such a candidate beside any leader that was heard. An outside test, by a model, hung a leader's reads, so that it was slow and could not load the replica. Clients asked the lagging member, whose pre-vote never ended, and nobody asked the third. Streams froze in four runs of five. We tried denying it only beside a leader that is demoted and nothing worse, which brought the yields back in `LaggingCandidateTest`. Now a candidate that has waited half a second for the leader's own answer stands as before, and yields to a better voter (`BackloggedLeaderTest.itDoesNotAnswerAMemberThatIsFarBehind`). A leader that always answers later than that can still have the stream go back and forth, twice a second at most. The table below is of the first version.
+**The first version froze streams.** It denied such a candidate beside any leader that was heard. An outside test, by a model, hung a leader's reads, so that it was slow and could not load the replica. Clients asked the lagging member, whose pre-vote never ended, and nobody asked the third. Streams froze in four runs of five. We tried denying it only beside a leader that is demoted and nothing worse, which brought the yields back in `LaggingCandidateTest`. Now a candidate that has waited half a second for the leader's own answer stands as before, and yields to a better voter (`BackloggedLeaderTest.itDoesNotAnswerAMemberThatIsFarBehind`). A leader that always answers later than that can still have the stream go back and forth, twice a second at most. The tester's script passed twice with this, but also once without it, with its data in memory, so it has shown nothing. The table below is of the first version.
 
 **Measured.** Six nodes shared four busy cores. A stream took 3,000 appends a second, its preferred leader was away for 50 s, and the other two members were stopped for a quarter of the time. Each build ran once. The load lagged by at most 17 ms, and stolen time was not recorded.
 
