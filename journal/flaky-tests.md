@@ -33,3 +33,7 @@ The machine's load average was 100 to 230 throughout.
 **Wrong guesses.** We expected the seeded tests with real threads to be the danger, and none failed again. Most of what we found was one pattern: a client that retries until its deadline, and a test that asserts how it ended.
 
 **What stands in the way.** Two runs of a class show only failures that come about every other time. A test that fails once in a hundred whole runs needs days of this machine to find by repetition.
+
+## One slow round in `RollingRestartTest`
+
+At `9ea7ef7fd` a round took 2.4 s where 2 are allowed, while other work ran beside CI on the same disk. Both live nodes logged that requests were timing out, and in the same seconds the third took 3.2 s to start, where its other starts and theirs took 1.0 to 1.6 s. The round began over a second after that node's death, so it did not wait for the whole of its absence. We infer a stall of the shared disk, which was not measured. The test is unchanged.

@@ -20,3 +20,5 @@
 **What stays.** A promoted cluster goes by its own clock, and so counts the outage. An outage of only the registry and one stream's nodes is not seen. An outage of the standby makes its events expire late, as in any cluster, so it shows events that the source has hidden. `MirrorIssues` shows the last.
 
 **Test.** `StandbyNotesTest.anOutageOfTheSourceCountsTowardsNoAgeOnTheStandby`.
+
+**An outage during the first copy.** An outside test of the fix, by a model, showed that this went unseen, since the mirror read the source's clock only before sweeps. It now reads it before the copy too. `StandbyNotesTest.nothingExpiresEarlyAfterAnOutageDuringTheFirstCopy` fails without that.

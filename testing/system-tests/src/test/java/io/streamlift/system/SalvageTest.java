@@ -149,7 +149,8 @@ class SalvageTest {
     @Test
     void aRecoveryWaitsUntilItsCopyHidesAnEventThatMayHaveExpired() throws Exception {
         try (TestCluster cluster = new TestCluster("salvage-expiry", 3)) {
-            cluster.client.retention("s").limit(3_600_000, 0).join();
+            // Beside such clocks, an import is refused for a stream that already has an age limit.
+            cluster.client.retention("s").limit(0, 1_000).join();
             cluster.wave("", 3);
             for (int node = 1; node <= 3; node++) {
                 cluster.local.faults().setClockOffset(cluster.local.process("node-" + node), -60_000);
@@ -160,6 +161,7 @@ class SalvageTest {
                     .transfer(StreamName.of("s"))
                     .importEvents(0, EventBlock.timed(TestCluster.oneEvent().getFirst(), timeMillis))
                     .join();
+            cluster.client.retention("s").limit(3_600_000, 0).join();
             Thread.sleep(2_000);
             List<String> lost = List.of("node-2", "node-3");
             for (String node : lost) {

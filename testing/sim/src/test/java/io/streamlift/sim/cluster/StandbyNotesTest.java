@@ -155,18 +155,25 @@ class StandbyNotesTest {
     void nothingExpiresEarlyAfterAnOutageDuringTheFirstCopy() {
         SimStream stream = clusters.source.stream("jobs");
         stream.appendAndAwaitAck("before");
-        limitAge(stream, 90_000);
-        for (int i = 0; i < 300; i++) {
+        limitAge(stream, 200_000);
+        for (int i = 0; i < 1_500; i++) {
             clusters.source.stream("later/" + i).appendAndAwaitAck("event");
         }
         var _ = clusters.newProcess().mirror("");
-        clusters.standby.runUntil(
-                () -> clusters.standby.stream("later/100").record().exists());
+        while (clusters.standby
+                .await(TwoClusters.read(clusters.standby, stream.name()))
+                .orElse(List.of())
+                .isEmpty()) {
+            clusters.world.runFor(ofMillis(10));
+        }
+        assertThat(clusters.standby.stream("later/999").record().exists())
+                .as("the copy has ended")
+                .isFalse();
         clusters.source.nodes().forEach(SimNode::crash);
         clusters.source.registry().stop();
-        clusters.world.runFor(ofSeconds(90));
+        clusters.world.runFor(ofSeconds(200));
         clusters.source.heal();
-        clusters.world.runFor(ofSeconds(45));
+        clusters.world.runFor(ofSeconds(120));
 
         assertThat(clusters.source
                         .await(TwoClusters.read(clusters.source, stream.name()))
