@@ -12,7 +12,7 @@ The check played 186 episodes in turn, which took three hours, so it was never r
 | Six equal lanes of five cores, from one queue | About 37 minutes | A quarter of the time goes to episodes that mostly sleep. |
 | Eight lanes of four cores | About 30 minutes, if episodes took no longer | The loaded cluster keeps four cores 97% busy. |
 | A pool that gives each episode the cores that it asks for | About the same as the next | Small episodes would split the cores that a large one waits for, so it needs a scheduler. |
-| **Five lanes of five or six cores, and two of three for light episodes** | 34 to 38 minutes | |
+| **Five lanes of five or six cores, and two of three for light episodes** | 34 to 37 minutes | |
 
 Those times are sums of the episodes' times, and none was measured on 32 cores. Lanes of one core were tried, and are useless. Six servers took 80 s to start on one, so a server costs about 13 s of processor time before it serves.
 
@@ -44,4 +44,13 @@ A repeat of episodes that could not be set up was considered, and refused, since
 
 ## What was played
 
-No whole run was made. `seconds.txt` has a tilde at each episode that was not played while the check was changed.
+**No whole run was made, and never more than three lanes ran at once.** Of 198 episodes, 103 were played, with seeds 11 to 19, on builds from the middle of the changes for this release. `seconds.txt` has a tilde at each of the others.
+
+| kind | played | their minutes | minutes guessed for them beforehand |
+|---|---|---|---|
+| Standalone | 58 of 79 | 87 | 80 |
+| Loaded | 45 of 119 | 34 | 32 |
+
+They ran on one to five cores of a busy machine. None showed a loss or a wrong answer. One showed [a fault of placement](bugs/copies-go-to-a-disk-that-others-fill.md), and one the slow restart above. A run of 34 loaded episodes and one of 27 standalone ones exited with 0. The least tried are the loaded episodes that restart every server, reboot machines or swap disks.
+
+The estimate plays the queue on paper, with the measured and the guessed times, 95 s for each loaded cluster and 4 s for each other sitting. It gives 34 minutes, or 37 if the loaded episodes that were not played take a third longer than guessed.
