@@ -36,6 +36,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A handover in two steps](handover-in-two-steps.md)
 - [Lateness makes no more work](lateness-makes-no-work.md)
 - [A retention has two positions](two-positions.md)
+- [Leads in replication, and what became of them](leads-in-replication.md)
 
 ## Upgrades and backups
 
@@ -192,6 +193,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [A wave on 1,000 nodes](a-thousand-nodes.md)
 - [The main job of 0.4.0 on separate machines](last-run-on-machines.md)
 - [Five losses that the manual admits, looked at again](losses-that-stay.md)
+- [The fault run: the feed, erasures and parts](fault-run-in-parts.md)
+- [The tests that had been loosened](loosened-tests-put-back.md)
+- [The promise check in lanes](promise-check-in-lanes.md)
 
 ## Past runs
 

@@ -662,3 +662,43 @@ One entry for each bug in the system: what it was, how it was found, and what it
 - [A wave on 1,000 nodes stood still twice, for half a minute or more](work-is-found-for-nodes-that-have-left.md)
 - [A written stream never moved beside one slow disk](written-stream-never-moves-beside-a-slow-disk.md)
 - [An heir that was passed over refused its own streams for a minute](passed-over-heir-keeps-its-ids.md)
+- [An append was not stored during a wave on disks that take nearly two seconds (open)](appends-fail-beside-flushes-of-two-seconds.md)
+- [A batch of audit notes was recorded twice](audit-batch-is-recorded-twice.md)
+- [A TypeScript handler that blocked for a second or two was repeated for ever](blocking-handler-loses-its-acknowledgements.md)
+- [A broken-off episode of the promise check spoiled later verdicts](broken-off-episode-spoils-later-verdicts.md)
+- [A gRPC read that broke off looked like an empty or a shorter stream](broken-read-looks-empty.md)
+- [Busy tails starved the quiet ones of their connection or token](busy-tails-starve-quiet-ones.md)
+- [Repair sent copies to a disk that other files had filled](copies-go-to-a-disk-that-others-fill.md)
+- [A node was sent erased content after its wipe](erased-content-comes-after-a-wipe.md)
+- [An expired event showed after a rebuild and a forced recovery (open)](expired-event-shows-after-a-rebuild-and-a-recovery.md)
+- [The simulator's check of a failover overloaded machines that stay slow](failover-check-ignored-slow-machines.md)
+- [A node's first HTTP and gRPC requests took seconds on busy cores](first-http-and-grpc-requests-take-seconds.md)
+- [A revoked token worked again after a rebuild, once its room had been needed](forgotten-revocation-returns-after-a-rebuild.md)
+- [A full standby took no truncation that lay beyond its end](full-standby-takes-no-truncation-beyond-its-end.md)
+- [A group that was ahead of the standby was told nothing](group-ahead-of-the-standby-is-told-nothing.md)
+- [An heir took the room that its own streams needed for their ids](heir-takes-the-room-of-its-own-streams.md)
+- [A kill lost the taking back of a wipe's time](kill-loses-the-taking-back-of-a-wipe.md)
+- [A member that was far behind deposed its leader ten times a second](lagging-member-deposes-its-leader.md)
+- [A mirror that was held up applied an age limit that had been lifted](late-age-limit-on-a-standby.md)
+- [Long reads after short ones passed a token's limit of bytes](long-reads-after-short-ones-pass-a-limit.md)
+- [A leader that lost packets kept its stream while its peers were often late](lossy-leader-beside-late-peers.md)
+- [A node halted when it met a peer while it went through the others](meeting-a-relay-halts-a-node.md)
+- [The Node.js client drops its other calls when a cut-off node ends one](node-js-client-drops-its-other-calls.md)
+- [An export by the command line of 0.4.0 stopped a rebuild](older-export-stops-the-rebuild.md)
+- [One deletion ended two groups of the feed](one-deletion-ends-two-groups.md)
+- [A TypeScript program exited while its tail was waiting](patient-tail-lets-its-process-exit.md)
+- [A Java tail that waited for its turn ended when its stream moved](paused-tail-ends-at-a-failover.md)
+- [A planned switch drops a recovery that a group is owed](planned-switch-drops-an-owed-recovery.md)
+- [A power cut took a directory that had just been moved](power-cut-after-a-start-on-a-moved-directory.md)
+- [The promise check excused too much](promise-check-excused-too-much.md)
+- [The manual's order of a promotion hid an erasure from subscribers](promotion-steps-hide-a-repeated-erasure.md)
+- [A recovery on a standby let the mirror delete the only copy of events](recovery-on-a-standby-forgets-a-loss.md)
+- [A quiet tail that had lost its node waited behind new ones](resumed-tails-wait-for-new-ones.md)
+- [A salvage filled a hole with erased content](salvage-fills-a-hole-with-erased-content.md)
+- [A second promotion forgot a group that had not run since the first (open)](second-promotion-forgets-a-group.md)
+- [A client waited longer for a paused leader if the slots were short](short-slots-delay-a-failover.md)
+- [A standby counted an outage of its source towards its events' ages](standby-expires-through-an-outage-of-its-source.md)
+- [A standby kept truncated events that its source had lost before](standby-ignores-a-truncation-of-lost-events.md)
+- [A tenant could fill the tables of restored prefixes and of backups](tenant-fills-the-tables-of-prefixes.md)
+- [The client of 0.3.0 could not finish revoking a later token](third-release-cannot-finish-a-revocation.md)
+- [A TypeScript worker starved its client's other calls](worker-starves-its-clients-calls.md)

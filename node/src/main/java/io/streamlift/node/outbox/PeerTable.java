@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.streamlift.protocol.cluster.NodeInfo;
 import io.streamlift.protocol.cluster.NodeList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** One shard's {@link Peer}s, each made when it is first asked for. */
 final class PeerTable {
     private final Membership membership;
-    private final Map<Integer, Peer> byId = new LinkedHashMap<>();
+    private final Map<Integer, Peer> byId = new HashMap<>();
+
+    /** A peer can be met while the others are gone through. */
+    private final List<Peer> inOrderMet = new CopyOnWriteArrayList<>();
 
     /** A cache of that map, by the low bits of the id. An append asks about its peers a dozen times. */
     private final @Nullable Peer[] lately = new Peer[256];
@@ -27,7 +32,7 @@ final class PeerTable {
     }
 
     Iterable<Peer> all() {
-        return byId.values();
+        return inOrderMet;
     }
 
     Peer get(int node) {
@@ -48,7 +53,7 @@ final class PeerTable {
     }
 
     NodeList select(Predicate<Peer> test) {
-        return NodeList.of(byId.values().stream()
+        return NodeList.of(inOrderMet.stream()
                 .filter(peer -> test.test(peer) && !membership.view().isRetired(peer.id))
                 .mapToInt(peer -> peer.id)
                 .toArray());
@@ -73,6 +78,7 @@ final class PeerTable {
     private Peer meet(int node) {
         Peer peer = new Peer(node);
         peer.down = membership.view().isRetired(node);
+        inOrderMet.add(peer);
         return peer;
     }
 }

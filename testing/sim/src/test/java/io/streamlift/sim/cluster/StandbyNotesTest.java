@@ -3,6 +3,7 @@ package io.streamlift.sim.cluster;
 import static io.streamlift.sim.cluster.TwoClusters.retain;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -173,7 +174,7 @@ class StandbyNotesTest {
         clusters.source.registry().stop();
         clusters.world.runFor(ofSeconds(200));
         clusters.source.heal();
-        clusters.world.runFor(ofSeconds(120));
+        clusters.world.runFor(ofMinutes(2));
 
         assertThat(clusters.source
                         .await(TwoClusters.read(clusters.source, stream.name()))
